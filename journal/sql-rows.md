@@ -15,6 +15,10 @@ cannot be changed in the application's transaction, so the statements are PL/pgS
 also caches their plans without named statements, and lets a version conflict fail on the server, before the
 `COMMIT` that is in the same pipeline.
 
+**The lock and the list still visited every version.** Only the read had `LIMIT 1`, and its test locked a row that never changes. Each tag write locks a row that
+does, so an open snapshot took the p99 from 16 ms to 430 ms in six minutes, at 6,000 messages/s. Now every statement asks for the highest version, and a list finds its
+keys in `pullwire_keys`. `PostgresSnapshot` counts the pages after 3,000 versions. Replacing the functions needs their owner, so the schema version rises.
+
 ## Takeover
 
 The old code terminated one blocker every 200 ms, found through `PQbackendPID`, which PgBouncer fakes.
@@ -36,6 +40,17 @@ load average of 50 to 97.
 The goal was 20 ms, and a prototype of the old scheme took 811. It is missed here, and on an idle 8-core VM too: 23 ms
 without locks and 32 ms with them, in each of three runs.
 The time without locks is more than the prototype's 4 ms for one statement, because an attach here reads 2,400 keys.
+
+### The search for blockers loaded the server
+
+A [cluster run](measurements/where-the-time-goes.md) showed sequential scans of `pullwire_rows`, and backends that waited for the lock manager. The statement that
+terminates blockers explains both, and each waiting attach or tag write ran it every 4 to 50 ms.
+
+- It was the only lookup outside the functions. With 19,200 rows and 300 keys, `EXPLAIN` shows a sequential scan, with and without statistics. The run's scans had 19,000 rows each.
+- It read `pg_locks` every time, and called `pg_blocking_pids` for each stalled session, which included the idle ones. Both lock all partitions of the lock manager.
+  This half is argued from the server's source; the cluster run was not repeated.
+
+It is a function now. It looks for stalled transactions in `pg_stat_get_activity` first, which takes no such lock, and on a server that is only slow it ends there.
 
 ## Synchronous replicas
 

@@ -19,8 +19,8 @@ namespace pullwire::postgres {
   " WHERE d.datname = current_database() AND c.oid = 'pullwire_rows'::regclass)"
 
 /// Writes only if the store has no location.
-inline constexpr const char* kRecordLocation =
-    "DO $$ BEGIN"
+inline constexpr const char* kCreateRecordLocation =
+    "CREATE OR REPLACE FUNCTION pullwire_record_location() RETURNS void AS $$ BEGIN"
     "  IF NOT EXISTS (SELECT FROM pullwire_rows WHERE key = " PULLWIRE_LOCATION_KEY
     ") THEN"
     "    INSERT INTO pullwire_rows"
@@ -28,19 +28,19 @@ inline constexpr const char* kRecordLocation =
     ")"
     "    ON CONFLICT DO NOTHING;"
     "  END IF;"
-    "END $$";
+    "END $$ LANGUAGE plpgsql SET enable_seqscan = off";
 
 inline constexpr const char* kReplaceLocation =
     "UPDATE pullwire_rows SET value = " PULLWIRE_CURRENT_LOCATION
     " WHERE key = " PULLWIRE_LOCATION_KEY;
 
-/// The SQLSTATE with which kVerifyLocation fails.
+/// The SQLSTATE with which pullwire_verify_location fails.
 inline constexpr std::string_view kStoreIsCopyState = "PW001";
 
 /// A location selects the database with its OID, or if that was dropped, the one with its name, and
 /// likewise the schema. So it selects at most one store, also after a renaming or a restore.
-inline constexpr const char* kVerifyLocation = R"(
-  DO $$ DECLARE
+inline constexpr const char* kCreateVerifyLocation = R"(
+  CREATE OR REPLACE FUNCTION pullwire_verify_location() RETURNS void AS $$ DECLARE
     recorded JSONB := (SELECT convert_from(value, 'UTF8')::jsonb FROM pullwire_rows
                        WHERE key = )" PULLWIRE_LOCATION_KEY R"();
     actual JSONB := convert_from()" PULLWIRE_CURRENT_LOCATION R"(, 'UTF8')::jsonb;
@@ -59,7 +59,7 @@ inline constexpr const char* kVerifyLocation = R"(
         actual->>'database_name', actual->>'schema_name', actual->>'system_identifier',
         recorded->>'database_name', recorded->>'schema_name', recorded->>'system_identifier');
     END IF;
-  END $$)";
+  END $$ LANGUAGE plpgsql SET enable_seqscan = off)";
 
 #undef PULLWIRE_CURRENT_LOCATION
 #undef PULLWIRE_LOCATION_KEY

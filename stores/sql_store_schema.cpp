@@ -10,10 +10,10 @@
 namespace pullwire::sql {
 namespace {
 
-/// A database of version 1 keeps that number when it gets the tables of version 2, because each
-/// sender name is migrated at its first attach.
-constexpr std::int64_t kLegacySchemaVersion = 1;
-constexpr std::int64_t kSchemaVersion = 2;
+/// A database with the tables of version 1 keeps an odd number, because each sender name is
+/// migrated at its first attach. `Dialect::create_tables` may raise 1 to 3, and 2 to 4.
+constexpr std::int64_t kInitialSchemaVersion = 2;
+constexpr std::int64_t kMaxSchemaVersion = 4;
 
 constexpr const char* kCreateStoreTable = R"(
   CREATE TABLE IF NOT EXISTS pullwire_store (
@@ -39,16 +39,16 @@ Result<StoreRow> read_store_row(Connection& connection, std::vector<Statement> s
     return rows.error();
   }
   const auto* version = rows->empty() ? nullptr : std::get_if<std::int64_t>(&rows->front().at(0));
-  if (version != nullptr && *version != kSchemaVersion && *version != kLegacySchemaVersion) {
+  if (version != nullptr && (*version < 1 || *version > kMaxSchemaVersion)) {
     return Error{ErrorCode::corrupt_storage,
                  "pullwire_store has schema_version " + std::to_string(*version) +
-                     "; this build reads up to " + std::to_string(kSchemaVersion)};
+                     "; this build reads up to " + std::to_string(kMaxSchemaVersion)};
   }
   const auto id = version != nullptr ? decode_id(rows->front().at(1)) : std::nullopt;
   if (!id) {
     return Error{ErrorCode::corrupt_storage, "pullwire_store has no valid store_id"};
   }
-  return StoreRow{*id, *version == kLegacySchemaVersion};
+  return StoreRow{*id, *version % 2 == 1};
 }
 
 Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
@@ -56,11 +56,12 @@ Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
   if (::getentropy(new_id.bytes.data(), new_id.bytes.size()) != 0) {
     return Error{ErrorCode::storage, "cannot draw a store_id: getentropy failed"};
   }
-  auto store = read_store_row(connection, {{dialect.begin_write},
-                                           {dialect.lock_schema},
-                                           {dialect.select_store_schema},
-                                           {kCreateStoreTable},
-                                           {kInsertStore, {kSchemaVersion, encode_id(new_id)}}});
+  auto store =
+      read_store_row(connection, {{dialect.begin_write},
+                                  {dialect.lock_schema},
+                                  {dialect.select_store_schema},
+                                  {kCreateStoreTable},
+                                  {kInsertStore, {kInitialSchemaVersion, encode_id(new_id)}}});
   if (!store) {
     return store;
   }

@@ -32,6 +32,8 @@ std::vector<CommandEntry> list_commands() {
        create_inspect_command},
       {"store promote", "Let a copy of a PostgreSQL store replace its original",
        create_store_promote_command},
+      {"store upgrade", "Create or upgrade the tables of a PostgreSQL store",
+       create_store_upgrade_command},
       {"ingress install", "Install the rule on an interface", create_ingress_install_command},
       {"ingress show", "Show the rule and its counters", create_ingress_show_command},
       {"ingress remove", "Remove the rule", create_ingress_remove_command}};

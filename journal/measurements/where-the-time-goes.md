@@ -54,7 +54,7 @@ Times are in ms. "Never" means not within 30 s after the load.
 
 1. **The database is busy, and mostly not with messages.** It used 5.4 cores at 40,000 messages/s and 5.6 at 98,000. The work follows the 4,800 connections and their moves.
    More backends waited for the server's lock table than for its disk. A run at 8,000 messages/s read 24 million rows of `pullwire_rows` in 1,279 sequential scans,
-   so some statement keeps a plan from when the table was empty. Neither was traced.
+   which suggested a plan from when the table was empty. That guess was wrong: both came from [the search for a takeover's blockers](../sql-rows.md#the-search-for-blockers-loaded-the-server).
 2. **A slow database starts a loop.** Gateways leave a member that "is much slower than the others" from the first second on. Each move is an attach, which slows the database further.
    At 80,000 and 160,000 messages/s, the group confirmed only 30,000 and 17,000.
    Runs at 20,000 and 8,000 messages/s had a p50 of 1.3 and 12 s; a third to a half of the database's CPU time was stolen in those. No load gave a steady state.

@@ -139,7 +139,8 @@ void expect_evicted_streams(ReceiptStore& store, const EvictedFixture& fixture) 
 /// Runs the statements with which the earlier release attaches, claims and writes.
 template <typename Backend>
 void expect_older_receiver_refused(const Backend& backend) {
-  EXPECT_EQ(backend.query_value("SELECT schema_version FROM pullwire_store"), "1");
+  EXPECT_EQ(backend.query_value("SELECT schema_version FROM pullwire_store"),
+            (std::is_same_v<Backend, PostgresBackend> ? "3" : "1"));
   EXPECT_EQ(backend.query_value("SELECT epoch FROM pullwire_senders WHERE sender_name = 'gw'"),
             "2");
   EXPECT_EQ(backend.query_value("SELECT DISTINCT sender_name FROM pullwire_receipts"), "idle");

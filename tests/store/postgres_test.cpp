@@ -228,7 +228,7 @@ TEST_F(PostgresStore, NothingAttachesWhileARestoreIsIncomplete) {
 }
 
 TEST_F(PostgresStore, OpeningCreatesAMissingFunction) {
-  ASSERT_TRUE(backend_.execute_sql("DROP FUNCTION pullwire_lock_rows"));
+  ASSERT_TRUE(backend_.execute_sql("DROP FUNCTION pullwire_lock_latest_rows"));
   open_store(connection_string_);
   EXPECT_THAT(connection_.try_attach(*store_), IsOk());
 }
@@ -329,22 +329,6 @@ TEST_F(PostgresStore, ARestoreIntoTheRunningServerEndsEveryOwnership) {
     TRUNCATE pullwire_rows;
     INSERT INTO pullwire_rows TABLE backup)"));
   EXPECT_TRUE(connection_.is_fenced(*store_));
-}
-
-TEST_F(PostgresStore, AClaimReadsFewPagesWhileABackupKeepsOldVersions) {
-  const ConnectionHandle backup(PQconnectdb(connection_string_.c_str()), PQfinish);
-  PQclear(PQexec(backup.get(), "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pullwire_rows"));
-  ASSERT_TRUE(backend_.execute_sql("ANALYZE pullwire_rows"));
-  constexpr std::uint64_t kWriteCount = 3000;
-  for (std::uint64_t sequence = 0; sequence < kWriteCount; ++sequence) {
-    run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
-  }
-  const char* query = "SELECT pg_stat_get_xact_blocks_fetched('pullwire_rows'::regclass)";
-  ASSERT_TRUE(backend_.begin_transaction());
-  const int page_count = std::stoi(backend_.query_value(query));
-  require_value(backend_.claim_receipts({make_claim(connection_, kWriteCount)}));
-  EXPECT_THAT(std::stoi(backend_.query_value(query)) - page_count,
-              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
 }
 
 TEST_F(PostgresStore, ASilentHostDoesNotDelayTheNextOne) {

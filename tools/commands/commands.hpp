@@ -17,6 +17,7 @@ std::unique_ptr<Command> create_top_command();
 std::unique_ptr<Command> create_doctor_command();
 std::unique_ptr<Command> create_inspect_command();
 std::unique_ptr<Command> create_store_promote_command();
+std::unique_ptr<Command> create_store_upgrade_command();
 std::unique_ptr<Command> create_ingress_install_command();
 std::unique_ptr<Command> create_ingress_show_command();
 std::unique_ptr<Command> create_ingress_remove_command();

@@ -1,0 +1,176 @@
+// The tables and functions of a PostgreSQL receipt store. journal/sql-rows.md gives the reasons.
+#pragma once
+
+#include <array>
+
+#include "postgres_location.hpp"
+
+namespace pullwire::postgres {
+
+// The functions keep their plans, and these settings, out of the application's statements. A plan
+// that scans a small table would get slower with every write while a backup holds a snapshot.
+#define PULLWIRE_FUNCTION_SETTINGS                                                       \
+  " LANGUAGE plpgsql SET enable_seqscan = off SET enable_bitmapscan = off SET jit = off" \
+  " SET enable_hashjoin = off SET enable_mergejoin = off"                                \
+  " SET plan_cache_mode = force_generic_plan"
+
+/// The version is in the primary key, and each lookup asks for the highest, so that it visits one
+/// tuple however many old ones a snapshot keeps. That index cannot make a key unique, so
+/// pullwire_keys does.
+inline constexpr std::array kCreateTables{
+    R"(CREATE TABLE IF NOT EXISTS pullwire_rows (
+         key BYTEA NOT NULL, version BIGINT NOT NULL, value BYTEA NOT NULL,
+         PRIMARY KEY (key, version)))",
+    "CREATE TABLE IF NOT EXISTS pullwire_keys (key BYTEA PRIMARY KEY)",
+    // Release 0.2.0 refuses these versions when it connects. If it is running, it can neither
+    // attach nor write without that function.
+    "UPDATE pullwire_store SET schema_version = schema_version + 2 WHERE schema_version <= 2",
+    "DROP FUNCTION IF EXISTS pullwire_lock_rows", kCreateRecordLocation, kCreateVerifyLocation,
+    R"(CREATE OR REPLACE FUNCTION pullwire_lock_latest_rows(keys BYTEA[]) RETURNS void AS $$ BEGIN
+         PERFORM FROM unnest(keys) AS k, LATERAL (
+           SELECT FROM pullwire_rows WHERE key = k
+           ORDER BY version DESC LIMIT 1 FOR NO KEY UPDATE) AS r;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    // A restart or a failover changes the start time, and a restore the table's file or database.
+    R"(CREATE OR REPLACE FUNCTION pullwire_read_rows(keys BYTEA[])
+       RETURNS TABLE (row_key BYTEA, row_version BIGINT, row_value BYTEA) AS $$ BEGIN
+         RETURN QUERY
+           SELECT r.* FROM unnest(keys) AS k, LATERAL (
+             SELECT * FROM pullwire_rows WHERE key = k ORDER BY version DESC LIMIT 1) AS r
+           UNION ALL
+           SELECT '', hashtextextended(concat_ws(' ',
+                    encode(timestamptz_send(pg_postmaster_start_time()), 'hex'),
+                    pg_relation_filenode('pullwire_rows'),
+                    (SELECT oid FROM pg_database WHERE datname = current_database())), 0), '';
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_list_rows(
+         indexes BIGINT[], begin_keys BYTEA[], end_keys BYTEA[], limits BIGINT[])
+       RETURNS TABLE (row_key BYTEA, row_version BIGINT, row_value BYTEA, range_index BIGINT)
+       AS $$ BEGIN
+         RETURN QUERY
+           SELECT r.*, q.i FROM unnest(indexes, begin_keys, end_keys, limits) AS q(i, b, e, n),
+           LATERAL (SELECT key FROM pullwire_keys WHERE key >= q.b AND key < q.e
+                    ORDER BY key LIMIT q.n) AS k,
+           LATERAL (SELECT * FROM pullwire_rows WHERE key = k.key
+                    ORDER BY version DESC LIMIT 1) AS r
+           ORDER BY q.i, r.key;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_replace_rows(
+         keys BYTEA[], versions BIGINT[], new_values BYTEA[]) RETURNS void AS $$
+       DECLARE changed_count BIGINT;
+       BEGIN
+         IF new_values[1] <> '' THEN
+           UPDATE pullwire_rows SET version = n.v, value = n.new_value
+           FROM unnest(keys, versions, new_values) AS n(k, v, new_value)
+           WHERE key = n.k AND version = n.v - 1;
+         ELSE
+           DELETE FROM pullwire_keys WHERE key = ANY(keys);
+           DELETE FROM pullwire_rows USING unnest(keys, versions) AS n(k, v)
+           WHERE key = n.k AND version = n.v - 1;
+         END IF;
+         GET DIAGNOSTICS changed_count = ROW_COUNT;
+         IF changed_count <> cardinality(keys) THEN
+           RAISE serialization_failure USING MESSAGE = 'a row of pullwire_rows has another version';
+         END IF;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    // Only row locks count: a process that holds a table lock is an administrator's. A row's xmax
+    // names its holder, so that all holders end at once and not one after another.
+    // The timeout applies to a holder that waits for its client. One that runs or commits ends by
+    // itself, and terminating those on a slow server causes more takeovers, so they get 20 times as
+    // long. Unlike pg_stat_activity, pg_locks shows the waiter to every role, but it stops the
+    // server's lock manager while it is read. A start in the future means that the server's clock
+    // was set back.
+    R"(CREATE OR REPLACE FUNCTION pullwire_terminate_blockers(
+         waiter_id INT, timeout INTERVAL, has_timed_out BOOLEAN, spared_ids INT[], target_ids INT[],
+         keys BYTEA[]) RETURNS void AS $$
+       DECLARE
+         stalled_ids INT[] := ARRAY(
+           SELECT pid FROM pg_stat_get_activity(NULL)
+           WHERE backend_xid IS NOT NULL AND pid <> ALL(spared_ids || waiter_id)
+             AND coalesce(pid = ANY(target_ids), true)
+             AND CASE WHEN (xact_start <= clock_timestamp()) IS NOT TRUE THEN has_timed_out
+                      ELSE now() - xact_start >= 20 * timeout OR
+                           wait_event_type = 'Client' AND now() - state_change >= timeout END);
+         blocker_ids INT[];
+         locker_ids XID[];
+       BEGIN
+         IF stalled_ids = '{}' THEN
+           RETURN;
+         END IF;
+         PERFORM FROM pg_locks
+         WHERE pid = waiter_id AND NOT granted AND locktype IN ('transactionid', 'tuple');
+         IF FOUND THEN
+           blocker_ids := pg_blocking_pids(waiter_id);
+           locker_ids := ARRAY(
+             SELECT r.xmax FROM unnest(keys) AS k, LATERAL (
+               SELECT xmax FROM pullwire_rows WHERE key = k ORDER BY version DESC LIMIT 1) AS r);
+           PERFORM pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+           WHERE pid = ANY(stalled_ids)
+             AND (pid = ANY(blocker_ids) OR backend_xid = ANY(locker_ids));
+         END IF;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS};
+
+#undef PULLWIRE_FUNCTION_SETTINGS
+
+/// The row lock makes a migration wait for the writes that have passed the check.
+inline constexpr std::array kGuardLegacyTables{
+    // A restore of a dump of version 1 keeps the newer tables, whose receipts then lack their
+    // effects.
+    R"(DO $$ BEGIN
+         IF EXISTS (SELECT FROM pullwire_rows)
+            AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'pullwire_migration'
+                            AND tgrelid = 'pullwire_senders'::regclass)
+            AND NOT EXISTS (SELECT FROM pullwire_senders WHERE owner_id = 'pullwire-schema2') THEN
+           TRUNCATE pullwire_rows, pullwire_keys;
+         END IF;
+       END $$)",
+    "CREATE INDEX IF NOT EXISTS pullwire_receipts_by_stream ON pullwire_receipts (stream_id)",
+    R"(CREATE OR REPLACE FUNCTION pullwire_refuse_migrated_sender() RETURNS trigger AS $$ BEGIN
+         IF (SELECT owner_id FROM pullwire_senders WHERE sender_name = NEW.sender_name FOR SHARE)
+             = 'pullwire-schema2' THEN
+           RAISE 'a newer release of pullwire has migrated this sender; upgrade this receiver';
+         END IF;
+         RETURN NEW;
+       END $$ LANGUAGE plpgsql)",
+    R"(DO $$ BEGIN
+         CREATE TRIGGER pullwire_migration BEFORE UPDATE ON pullwire_senders
+           FOR EACH ROW WHEN (OLD.owner_id = 'pullwire-schema2')
+           EXECUTE FUNCTION pullwire_refuse_migrated_sender();
+       EXCEPTION WHEN duplicate_object THEN
+       END $$)",
+    R"(DO $$ BEGIN
+         CREATE TRIGGER pullwire_migration BEFORE INSERT ON pullwire_receipts
+           FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
+       EXCEPTION WHEN duplicate_object THEN
+       END $$)"};
+
+/// pg_restore creates a table's primary key after its rows. The first statement keeps the tables
+/// from being dropped until the transaction ends.
+inline constexpr const char* kVerifySchema = R"(
+  DO $$ DECLARE
+    version BIGINT := (SELECT schema_version FROM pullwire_store);
+    tables OID[] := ARRAY[to_regclass('pullwire_rows'), to_regclass('pullwire_keys')];
+  BEGIN
+    IF version <= 2 THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE =
+        'the pullwire_* tables are those of an earlier release; '
+        'run `pullwire store upgrade` as their owner';
+    END IF;
+    PERFORM FROM pullwire_rows, pullwire_keys WHERE false;
+    IF version = 3 THEN
+      tables := tables || to_regclass('pullwire_senders')::oid;
+    END IF;
+    IF version IS NULL
+       OR (SELECT count(*) FROM pg_index WHERE indrelid = ANY(tables) AND indisprimary)
+          < cardinality(tables)
+       OR EXISTS (SELECT FROM unnest('{record_location, verify_location, lock_latest_rows, read_rows,
+                                       list_rows, replace_rows, terminate_blockers}'::text[]) AS name
+                  WHERE to_regproc('pullwire_' || name) IS NULL)
+       OR version = 3 AND NOT EXISTS (
+            SELECT FROM pg_trigger WHERE tgrelid = tables[3] AND tgname = 'pullwire_migration') THEN
+      RAISE object_not_in_prerequisite_state USING MESSAGE =
+        'the pullwire_* tables lack a row, primary key, function or trigger, as during a restore';
+    END IF;
+  END $$)";
+
+}  // namespace pullwire::postgres
