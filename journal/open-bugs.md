@@ -8,7 +8,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bugs/full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
-| `test_slow_consumer_pulls_whole_backlog` | Tester, clients | The dispatcher empties the receiver's queue, so the application never counts as slow. [The fix](bugs/consumer-backlogs-delay-light-sender.md) covers only senders with few messages. |
 | `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
 | `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bugs/serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
 | `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bugs/consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
@@ -79,7 +78,6 @@ These were open at `639a5f2`. Each is now fixed or is a documented limit; the [d
 | `test_quarantine_fails_every_send` | Tester, outbox fixes | A regression of [the quarantine](bugs/old-outbox-changes-ids.md), which `send` counts as another receiver. No fix was tried; undoing it would repeat effects under other ids. The test checks only the advice. |
 | `LargeAttachStateIsLostWithItsCommit` | Developer, outbox | [The fix](bugs/lost-attach-state.md) restates up to 4 KiB in each commit. A separate record for the marks is untried. |
 | `EarlierFormatStallsOnFullDisk` | Developer, outbox | [Such a journal](bugs/outbox-reserve-missing.md) has no reserve, and frees nothing before its state fits into the spare file. |
-| `SmallMessagesOfASlowApplicationDelayAnotherSender` | The simulator, seed 13056517, which now takes another course | [The floors](bugs/slow-application-long-queue.md) of the queue's length are in bytes, whatever a message costs the application. |
 | `SlowSenderFillsSmallBudget` | Tester, documented limits | A slow transfer keeps the reservation for its whole message. [The proof](bugs/slow-transfers-fill-budget.md) shows that in such a budget one of the two must wait. |
 | Omitted `later_tags` | A tester | Seed 9203 of the audit, which failed `missing_settled_tag` once and passed a second run. Not traced: 240 random histories of one row, half with trimmed verdicts, left no gap in [the list](bugs/later-tags-omitted.md). Eight further runs of the seed passed. No fix was tried. |
 | A late `apply` after two lock waits | A tester | Found by a tester of the consumer's fixes, in 5 of 10 trials. A batch is checked for expiries after only its first wait. |

@@ -214,6 +214,8 @@ class PULLWIRE_API Receiver {
   Status close(Duration timeout);
 
  private:
+  friend class PartitionedReceiver;
+
   explicit Receiver(std::unique_ptr<ReceiverRuntime> runtime);
   std::unique_ptr<ReceiverRuntime> runtime_;
 };

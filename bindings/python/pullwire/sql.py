@@ -109,7 +109,7 @@ class Consumer(_native.Consumer):
                 is_open.set()
 
     def close(self, timeout: float | None) -> None:
-        """Applies the messages that it has taken, for up to `timeout`, and closes the receiver."""
+        """Finishes the workers' current batches, for up to `timeout`, and closes the receiver."""
         try:
             super().close(timeout)
         except Error:

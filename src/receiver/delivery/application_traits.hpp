@@ -9,7 +9,6 @@ namespace pullwire {
 OutcomeRun make_size_rejection(std::uint64_t sequence, std::uint64_t size,
                                std::uint64_t max_message_size);
 
-/// The fields are those of ReceiverOptions.
 struct ApplicationTraits {
   /// Returns the verdict of a cancelled message that the application does not hold.
   /// `may_be_handed_over` is whether any receiver may have handed it over.
@@ -21,8 +20,11 @@ struct ApplicationTraits {
   std::optional<OutcomeRun> check_message(std::uint64_t sequence, const Delivery& delivery,
                                           std::uint64_t max_message_size) const;
 
+  /// These two are as in ReceiverOptions.
   bool is_transactional = false;
   std::vector<std::string> known_headers;
+  /// The number of a consumer's workers, each of which receives its own connections. At most 64.
+  std::uint32_t partition_count = 1;
 };
 
 }  // namespace pullwire

@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <bit>
-#include <ranges>
 #include <unordered_map>
 #include <utility>
 
@@ -17,7 +16,8 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kMaxCheckDemand = 4096;
+/// One ownership check covers at most this many messages.
+constexpr std::size_t kMaxCheckedCount = 4096;
 /// A call that cannot wait for its own check continues the empty call before it, if that is recent.
 constexpr Duration kMaxPollPause = 250ms;
 /// Two clocks are read to measure the suspended time, so it varies by less than this.
@@ -34,10 +34,6 @@ constexpr Duration kKeptQueueTime = 250ms;
 /// A sender that is excluded is reported at each check of its shard.
 constexpr Duration kExclusionReportLifetime = 250ms;
 
-std::uint64_t get_ticket(const std::unique_ptr<Delivery>& delivery) {
-  return delivery->retry.ticket;
-}
-
 Event make_failing_event(const Delivery& delivery) {
   const MessageId& id = delivery.id;
   return {.kind = EventKind::delivery_failing,
@@ -50,21 +46,36 @@ Event make_failing_event(const Delivery& delivery) {
 
 }  // namespace
 
-void DeliveryQueue::merge_ready(DeliveryList& deliveries) {
-  delayed_bytes_ = retries_.get_bytes();
+std::uint32_t DeliveryQueue::get_partition_index(const DeliverySource& source) const {
+  if (partitions_.size() == 1) {
+    return 0;
+  }
+  // Without the outbox's name, a sender's next start has the same partition.
+  const std::hash<std::string> hash;
+  return static_cast<std::uint32_t>(
+      (hash(source.key.sender_name) * 31 + hash(source.key.connection_name)) % partitions_.size());
+}
+
+void DeliveryQueue::update_delayed_bytes() {
+  std::uint64_t bytes = 0;
+  for (const Partition& partition : partitions_) {
+    bytes += partition.retries.get_bytes();
+  }
+  // Every shard reads it, so an unchanged value must not invalidate its cache line.
+  if (delayed_bytes_ != bytes) {
+    delayed_bytes_ = bytes;
+  }
+}
+
+void DeliveryQueue::merge_ready(Partition& partition, DeliveryList deliveries) {
+  update_delayed_bytes();
   if (deliveries.empty()) {
     return;
   }
-  std::ranges::sort(deliveries, {}, get_ticket);
-  const std::ptrdiff_t earlier_count =
-      std::ranges::upper_bound(ready_, get_ticket(deliveries.back()), {}, get_ticket) -
-      ready_.begin();
-  for (auto& delivery : std::views::reverse(deliveries)) {
+  for (const auto& delivery : deliveries) {
     memory_.count_queued(delivery->get_charge(), true);
-    ready_.push_front(std::move(delivery));
   }
-  const auto middle = ready_.begin() + std::ssize(deliveries);
-  std::ranges::inplace_merge(ready_.begin(), middle, middle + earlier_count, {}, get_ticket);
+  partition.ready.merge_deliveries(std::move(deliveries));
 }
 
 void DeliveryQueue::set_suspended_time(Duration suspended_time) {
@@ -79,52 +90,64 @@ bool DeliveryQueue::was_suspended(const DeliverySource& source) const {
 
 void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed) {
   const std::scoped_lock lock(mutex_);
+  Partition& partition = partitions_[request.partition_index];
+  RetrySchedule& retries = partition.retries;
+  const std::size_t selected_count =
+      is_store_shared_ ? std::min(std::min(request.max_count, kMaxCheckedCount) +
+                                      std::min(request.concurrent_count, kMaxCheckedCount),
+                                  kMaxCheckedCount)
+                       : request.max_count;
   do {
     DeliveryList due;
-    retries_.take_due(now, due);
+    retries.take_due(now, due);
     // Failing messages take turns with the others, and do not count as a backlog while they wait.
-    if (((ready_.empty() && due.empty()) || is_retry_turn_) &&
-        retries_.take_retry_batch(request.max_count, due)) {
-      is_retry_turn_ = false;
+    if (((partition.ready.empty() && due.empty()) || partition.is_retry_turn) &&
+        retries.take_retry_batch(request.max_count, due)) {
+      partition.is_retry_turn = false;
     }
-    merge_ready(due);
+    merge_ready(partition, std::move(due));
+    partition.ready.select_deliveries(selected_count, request.sender_limits);
     pop_ready(now, request, handed);
-  } while (handed.empty() && ready_.empty() && retries_.has_due_retry() && request.max_count != 0);
+  } while (handed.empty() && partition.ready.get_selection().empty() && request.max_count != 0 &&
+           (!partition.ready.empty() || retries.has_due_retry()));
 }
 
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
+  Partition& partition = partitions_[request.partition_index];
+  ReadyQueue::Deliveries& selection = partition.ready.get_selection();
   // An I/O thread wrote these last, so each would be a cache miss.
-  for (std::size_t index = 0; index < std::min(ready_.size(), request.max_count); ++index) {
-    prefetch_for_write(ready_[index].get());
+  for (std::size_t index = 0; index < std::min(selection.size(), request.max_count); ++index) {
+    prefetch_for_write(selection[index].get());
   }
 
   const bool needs_check = is_store_shared_;
   const std::size_t initial_count = handed.size();
   std::uint64_t bytes = 0;
-  for (; !ready_.empty() && handed.size() < request.max_count; ready_.pop_front()) {
-    Delivery& delivery = *ready_.front();
-    if (retries_.is_blocked(delivery)) {
+  for (; !selection.empty() && handed.size() < request.max_count; selection.pop_front()) {
+    Delivery& delivery = *selection.front();
+    if (partition.retries.is_blocked(delivery)) {
       bytes += delivery.get_charge();
-      retries_.park_delivery(std::move(ready_.front()));
+      partition.retries.park_delivery(std::move(selection.front()));
       continue;
     }
     if (to_boot_time(now) >= delivery.drop_time) {
       bytes += delivery.get_charge();
-      return_released(std::move(ready_.front()));
+      return_released(std::move(selection.front()));
       continue;
     }
     if (!handed.empty() && (needs_own_batch(delivery) || needs_own_batch(*handed.back()))) {
       break;
     }
     if (needs_check && delivery.check_round < request.check_round) {
-      if (!request.is_last_attempt || delivery.check_round <= used_check_round_) {
-        check_demand_ += handed.empty() ? std::min(request.max_count, kMaxCheckDemand) : 0;
+      if (!request.is_last_attempt || delivery.check_round <= partition.used_check_round) {
+        partition.is_check_requested |= handed.empty();
         break;
       }
-      delivery.is_redelivered |= now > delivery.check_time + kMaxPollPause ||
-                                 suspended_time_.load() > check_suspended_time_ + kMinSuspension;
+      delivery.is_redelivered |=
+          now > delivery.check_time + kMaxPollPause ||
+          suspended_time_.load() > partition.check_suspended_time + kMinSuspension;
     }
-    is_retry_turn_ |= !needs_retry_turn(delivery);
+    partition.is_retry_turn |= !needs_retry_turn(delivery);
     // The sender may have moved during a pause of this call, while the shard renewed the lease.
     delivery.is_redelivered |= needs_check && now > delivery.check_time + kReceiverLease &&
                                delivery.source->lease_expiry.load() != kNever;
@@ -140,23 +163,29 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
       handed_end.store(delivery.id.sequence + 1, std::memory_order_relaxed);
     }
     bytes += delivery.get_charge();
-    handed.push_back(std::move(ready_.front()));
+    handed.push_back(std::move(selection.front()));
   }
-  used_check_round_ = handed.empty() ? used_check_round_ : check_round_.load();
+  if (!handed.empty()) {
+    partition.used_check_round = partition.check_round;
+  }
   memory_.count_fetched(bytes, handed.size() - initial_count);
-  delayed_bytes_ = retries_.get_bytes();
+  update_delayed_bytes();
 }
 
-std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
+std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
+                                                        std::uint32_t partition_index) {
   const std::scoped_lock lock(mutex_);
-  if (check_demand_ == 0 || is_check_out_ || now < check_time_ || ready_.empty()) {
+  Partition& partition = partitions_[partition_index];
+  const ReadyQueue::Deliveries& selection = partition.ready.get_selection();
+  if (!partition.is_check_requested || partition.is_check_in_flight || now < partition.check_time ||
+      selection.empty()) {
     return nullptr;
   }
-  const std::size_t count =
-      std::min({std::exchange(check_demand_, 0), kMaxCheckDemand, ready_.size()});
   CheckedSources sources;
-  for (std::size_t index = 0; index < count; ++index) {
-    sources.push_back(ready_[index]->source);
+  for (const auto& delivery : selection) {
+    if (sources.empty() || sources.back() != delivery->source) {
+      sources.push_back(delivery->source);
+    }
   }
   std::ranges::sort(sources, {}, [](const auto& source) {
     return std::tie(source->key, source->ownership.owner_token);
@@ -167,46 +196,48 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now) {
     operations.push_back({source->key, source->ownership});
   }
 
-  is_check_out_ = true;
-  check_time_ = now;
-  check_suspended_time_ = suspended_time_;
-  ++check_round_;
+  partition.is_check_requested = false;
+  partition.is_check_in_flight = true;
+  partition.check_time = now;
+  partition.check_suspended_time = suspended_time_;
+  ++partition.check_round;
   return make_store_request(
       check_ownerships, std::move(operations),
-      [this, sources = std::move(sources), last_ticket = get_ticket(ready_[count - 1])](
+      [this, &partition, sources = std::move(sources), last_ticket = last_ticket_](
           Instant time, const auto& /*operations*/, const auto& results) {
         const std::scoped_lock result_lock(mutex_);
-        finish_check(time, sources, last_ticket, results);
+        finish_check(time, partition, sources, last_ticket, results);
       });
 }
 
 void DeliveryQueue::block_source(Instant now, DeliverySource& source) {
   const std::scoped_lock lock(mutex_);
   source.successor_time = std::min(source.successor_time.load(), now);
-  retries_.add_blocker(source, kSourceBlockerTicket);
+  get_partition(source).retries.add_blocker(source, kSourceBlockerTicket);
 }
 
 void DeliveryQueue::unblock_source(DeliverySource& source) {
   const std::scoped_lock lock(mutex_);
   source.successor_time = kNever;
+  Partition& partition = get_partition(source);
   DeliveryList unblocked;
-  retries_.remove_blocker(source, kSourceBlockerTicket, unblocked);
-  merge_ready(unblocked);
+  partition.retries.remove_blocker(source, kSourceBlockerTicket, unblocked);
+  merge_ready(partition, std::move(unblocked));
 }
 
 void DeliveryQueue::return_released(std::unique_ptr<Delivery> delivery) {
-  retries_.add_blocker(*delivery);
+  get_partition(*delivery->source).retries.add_blocker(*delivery);
   delivery->settlement = Settlement::released;
   returned_.push_back(std::move(delivery));
 }
 
-void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
+void DeliveryQueue::finish_check(Instant now, Partition& partition, const CheckedSources& sources,
                                  std::uint64_t last_ticket,
                                  const Result<std::vector<CheckResult>>& results) {
-  is_check_out_ = false;
+  partition.is_check_in_flight = false;
   storage_health_.report_result(results ? Status() : results.error(), events_);
   if (!results) {
-    check_time_ = now + kStorageRetryInterval;
+    partition.check_time = now + kStorageRetryInterval;
     return;
   }
   SourceSet owned_sources;
@@ -217,17 +248,16 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
   }
   if (!fenced_sources.empty()) {
     DeliveryList fenced;
-    remove_sources(fenced_sources, fenced);
+    remove_sources(partition, fenced_sources, fenced);
     for (const auto& delivery : fenced) {
       delivery->settlement = Settlement::fenced;
     }
     move_elements(fenced, returned_);
   }
-  for (auto entry = ready_.begin(); entry != ready_.end() && get_ticket(*entry) <= last_ticket;
-       ++entry) {
-    if (owned_sources.contains((*entry)->source.get())) {
-      (*entry)->check_round = check_round_;
-      (*entry)->check_time = check_time_;
+  for (const auto& delivery : partition.ready.get_selection()) {
+    if (delivery->retry.ticket <= last_ticket && owned_sources.contains(delivery->source.get())) {
+      delivery->check_round = partition.check_round;
+      delivery->check_time = partition.check_time;
     }
   }
 }
@@ -235,6 +265,7 @@ void DeliveryQueue::finish_check(Instant now, const CheckedSources& sources,
 void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
                                      std::optional<Duration> delay) {
   const std::scoped_lock lock(mutex_);
+  RetrySchedule& retries = get_partition(*delivery->source).retries;
   RetryState& retry = delivery->retry;
   retry.failure_count += delay ? 0 : 1;
   if (!delay && retry.failure_count == max_delivery_count_) {
@@ -243,12 +274,12 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
                                  "max_delivery_count",
                                  max_delivery_count_));
     delivery->is_at_delivery_limit = true;
-    retries_.add_blocker(*delivery);
+    retries.add_blocker(*delivery);
     returned_.push_back(std::move(delivery));
     return;
   }
   // A message that is only returned to keep the order has not failed.
-  if (delay != Duration::zero() || !retries_.is_blocked(*delivery)) {
+  if (delay != Duration::zero() || !retries.is_blocked(*delivery)) {
     ++retry.release_count;
     if (retry.release_count >= kReportedDeliveryCount && std::has_single_bit(retry.release_count)) {
       events_.push_back(make_failing_event(*delivery));
@@ -263,8 +294,8 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
       delivery->source->may_have_dropped_messages) {
     return_released(std::move(delivery));
   } else {
-    retries_.delay_delivery(std::move(delivery));
-    delayed_bytes_ = retries_.get_bytes();
+    retries.delay_delivery(std::move(delivery));
+    update_delayed_bytes();
   }
 }
 
@@ -299,29 +330,41 @@ void DeliveryQueue::take_returned(std::uint32_t shard_index, DeliveryList& retur
 
 DeliveryQueue::Readiness DeliveryQueue::get_readiness(Instant now) const {
   const std::scoped_lock lock(mutex_);
-  const Instant due_time = retries_.get_deadline();
-  const bool can_check = !is_check_out_ && now >= check_time_;
-  return {(!ready_.empty() && ready_.front()->check_round > used_check_round_) ||
-              (can_check && (!ready_.empty() || due_time <= now)),
-          std::min(due_time > now ? due_time : kNever, check_time_ > now ? check_time_ : kNever)};
+  Readiness readiness;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    const Partition& partition = partitions_[index];
+    const ReadyQueue::Deliveries& selection = partition.ready.get_selection();
+    const Instant due_time = partition.retries.get_deadline();
+    const bool can_check = !partition.is_check_in_flight && now >= partition.check_time;
+    if ((can_check && (!partition.ready.empty() || due_time <= now)) ||
+        (!selection.empty() && selection.front()->check_round > partition.used_check_round)) {
+      readiness.has_deliveries = true;
+      readiness.partition_mask |= std::uint64_t{1} << index;
+    }
+    for (const Instant time : {due_time, partition.check_time}) {
+      readiness.deadline = std::min(readiness.deadline, time > now ? time : kNever);
+    }
+  }
+  return readiness;
 }
 
 void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
   const std::scoped_lock lock(mutex_);
   std::uint64_t bytes = 0;
   for (auto& delivery : deliveries) {
+    Partition& partition = get_partition(*delivery->source);
     if (delivery->retry.ticket == 0) {
       bytes += delivery->get_charge();
       delivery->retry.ticket = ++last_ticket_;
-      ready_.push_back(std::move(delivery));
+      partition.ready.push_delivery(std::move(delivery));
     } else {
       memory_.count_queued(delivery->get_charge(), false);
       memory_.count_fetched(delivery->get_charge());
-      retries_.delay_delivery(std::move(delivery));
+      partition.retries.delay_delivery(std::move(delivery));
     }
   }
   memory_.count_queued(bytes, false);
-  delayed_bytes_ = retries_.get_bytes();
+  update_delayed_bytes();
   deliveries.clear();
 }
 
@@ -336,25 +379,29 @@ void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
   const std::scoped_lock lock(mutex_);
   delivery->settlement = Settlement::unsettled;
   delivery->is_in_doubt = false;
-  retries_.delay_delivery(std::move(delivery));
-  delayed_bytes_ = retries_.get_bytes();
+  RetrySchedule& retries = get_partition(*delivery->source).retries;
+  retries.delay_delivery(std::move(delivery));
+  update_delayed_bytes();
 }
 
 void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t ticket) {
   const std::scoped_lock lock(mutex_);
+  Partition& partition = get_partition(source);
   DeliveryList unblocked;
-  retries_.remove_blocker(source, ticket, unblocked);
-  merge_ready(unblocked);
+  partition.retries.remove_blocker(source, ticket, unblocked);
+  merge_ready(partition, std::move(unblocked));
 }
 
 bool DeliveryQueue::is_blocker(const DeliverySource& source, std::uint64_t ticket) const {
   const std::scoped_lock lock(mutex_);
-  return retries_.is_blocker(source, ticket);
+  return partitions_[get_partition_index(source)].retries.is_blocker(source, ticket);
 }
 
 void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
-  remove_sources(sources, removed);
+  for (Partition& partition : partitions_) {
+    remove_sources(partition, sources, removed);
+  }
 }
 
 void DeliveryQueue::remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
@@ -365,7 +412,7 @@ void DeliveryQueue::remove_selected(DeliverySource& source, const DeliveryFilter
     return delivery->retry.due_time == source.retry_time.load();
   };
   if (std::ranges::any_of(removed, has_retry_time)) {
-    source.retry_time = retries_.find_latest_due_time(source);
+    source.retry_time = get_partition(source).retries.find_latest_due_time(source);
   }
 }
 
@@ -373,31 +420,38 @@ void DeliveryQueue::remove_behind_evicted(const DeliverySource& source, std::uin
                                           DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
   take_selected(source, select_ordered_after(ticket), removed);
-  retries_.unblock_evicted(source, removed);
+  get_partition(source).retries.unblock_evicted(source, removed);
+}
+
+void DeliveryQueue::take_ready(Partition& partition, const DeliveryFilter& is_selected,
+                               DeliveryList& removed) {
+  partition.ready.visit_deliveries([&](std::unique_ptr<Delivery>& delivery) {
+    if (is_selected(*delivery)) {
+      memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
+    }
+  });
 }
 
 void DeliveryQueue::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
                                   DeliveryList& removed) {
+  Partition& partition = get_partition(source);
   DeliveryList unblocked;
-  retries_.take_selected(source, is_selected, unblocked);
-  merge_ready(unblocked);
-  for (auto& delivery : ready_) {
-    if (delivery->source.get() == &source && is_selected(*delivery)) {
-      memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
-    }
-  }
-  std::erase(ready_, nullptr);
+  partition.retries.take_selected(source, is_selected, unblocked);
+  merge_ready(partition, std::move(unblocked));
+  const auto is_removed = [&](const Delivery& delivery) {
+    return delivery.source.get() == &source && is_selected(delivery);
+  };
+  take_ready(partition, is_removed, removed);
 }
 
-void DeliveryQueue::remove_sources(const SourceSet& sources, DeliveryList& removed) {
-  retries_.remove_deliveries(sources, removed);
-  delayed_bytes_ = retries_.get_bytes();
-  for (auto& delivery : ready_) {
-    if (sources.contains(delivery->source.get())) {
-      memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
-    }
-  }
-  std::erase(ready_, nullptr);
+void DeliveryQueue::remove_sources(Partition& partition, const SourceSet& sources,
+                                   DeliveryList& removed) {
+  partition.retries.remove_deliveries(sources, removed);
+  update_delayed_bytes();
+  const auto is_removed = [&](const Delivery& delivery) {
+    return sources.contains(delivery.source.get());
+  };
+  take_ready(partition, is_removed, removed);
 }
 
 void DeliveryQueue::remove_excess(
@@ -410,26 +464,44 @@ void DeliveryQueue::remove_excess(
   }
   const std::scoped_lock lock(mutex_);
   bool has_waiting_sender = memory_.get_exclusion_time() > now - kExclusionReportLifetime;
-  std::unordered_map<const DeliverySource*, std::uint64_t> allowances;
-  std::vector<std::unique_ptr<Delivery>*> excess;
-  std::uint64_t bytes = 0;
-  for (auto& delivery : ready_) {
-    const auto [allowance, is_first] = allowances.try_emplace(delivery->source.get());
-    if (is_first) {
-      allowance->second = get_kept_bytes(*delivery);
-      has_waiting_sender |= bytes > max_bytes;
-    }
-    if (bytes > kept_bytes && allowance->second == 0 && delivery->retry.delivery_count == 0) {
-      excess.push_back(&delivery);
-    }
-    allowance->second -= std::min(allowance->second, memory_.get_turn_cost(delivery->get_charge()));
-    bytes += delivery->get_charge();
+  struct SourceState {
+    std::uint64_t allowance = 0;
+    /// The bytes of all sources of its sender that have been visited.
+    std::uint64_t* sender_bytes = nullptr;
+  };
+  std::vector<const Delivery*> excess;
+  for (Partition& partition : partitions_) {
+    std::unordered_map<const DeliverySource*, SourceState> sources;
+    std::unordered_map<std::string_view, std::uint64_t> sender_bytes;
+    std::uint64_t bytes = 0;
+    partition.ready.visit_deliveries([&](const std::unique_ptr<Delivery>& delivery) {
+      SourceState& source = sources[delivery->source.get()];
+      if (source.sender_bytes == nullptr) {
+        source = {get_kept_bytes(*delivery), &sender_bytes[delivery->source->key.sender_name]};
+        has_waiting_sender |= *source.sender_bytes > max_bytes;
+      }
+      if (bytes > kept_bytes / partitions_.size() && source.allowance == 0 &&
+          delivery->retry.delivery_count == 0) {
+        excess.push_back(delivery.get());
+      }
+      const std::uint64_t charge = delivery->get_charge();
+      source.allowance -= std::min(source.allowance, memory_.get_turn_cost(charge));
+      *source.sender_bytes += charge;
+      bytes += charge;
+    });
   }
-  if (has_waiting_sender) {
-    for (std::unique_ptr<Delivery>* delivery : excess) {
-      memory_.count_dropped(removed.emplace_back(std::move(*delivery))->get_charge());
-    }
-    std::erase(ready_, nullptr);
+  if (!has_waiting_sender) {
+    return;
+  }
+  // The second visit has the same order.
+  auto next_excess = excess.begin();
+  for (Partition& partition : partitions_) {
+    partition.ready.visit_deliveries([&](std::unique_ptr<Delivery>& delivery) {
+      if (next_excess != excess.end() && *next_excess == delivery.get()) {
+        ++next_excess;
+        memory_.count_dropped(removed.emplace_back(std::move(delivery))->get_charge());
+      }
+    });
   }
 }
 
@@ -443,8 +515,10 @@ bool DeliveryQueue::needs_eviction() const {
 void DeliveryQueue::evict_deliveries(Instant now, const DeliveryFilter& is_selected,
                                      DeliveryList& removed) {
   const std::scoped_lock lock(mutex_);
-  retries_.evict_deliveries(now, is_selected, removed);
-  delayed_bytes_ = retries_.get_bytes();
+  for (Partition& partition : partitions_) {
+    partition.retries.evict_deliveries(now, is_selected, removed);
+  }
+  update_delayed_bytes();
 }
 
 }  // namespace pullwire

@@ -2,12 +2,12 @@
 #pragma once
 
 #include <atomic>
-#include <deque>
 #include <mutex>
 #include <optional>
 
 #include "base/storage_health.hpp"
 #include "receiver/delivery/application_traits.hpp"
+#include "receiver/delivery/ready_queue.hpp"
 #include "receiver/delivery/retry_schedule.hpp"
 #include "receiver/store_request.hpp"
 #include "store/receipts/store_requests.hpp"
@@ -25,10 +25,17 @@ struct PopRequest {
   std::size_t max_count = 0;
   /// Set when the call's timeout has expired. It then takes what an earlier call's check covered.
   bool is_last_attempt = false;
+  std::uint32_t partition_index = 0;
+  /// The sum of `max_count` over the other calls that wait for the partition. One ownership check
+  /// serves them all.
+  std::size_t concurrent_count = 0;
+  /// May be null.
+  const SenderBatchLimits* sender_limits = nullptr;
 };
 
 /// If other receivers can use the store, a message is handed over only after an ownership check
-/// that began during the `receive` call. Thread-safe.
+/// that began during the `receive` call. The connections are divided into partitions, each with its
+/// own order, retries and checks, and a call takes messages from one partition. Thread-safe.
 class DeliveryQueue {
  public:
   /// A `max_delivery_count` of 0 is unlimited.
@@ -37,7 +44,8 @@ class DeliveryQueue {
       : memory_(memory),
         traits_(std::move(traits)),
         max_delivery_count_(max_delivery_count),
-        is_store_shared_(is_store_shared) {}
+        is_store_shared_(is_store_shared),
+        partitions_(traits_.partition_count) {}
 
   const ApplicationTraits& get_traits() const { return traits_; }
   bool is_store_shared() const { return is_store_shared_; }
@@ -70,10 +78,12 @@ class DeliveryQueue {
 
   // For the application's side. Call `take_output` after a release and after a check.
 
-  std::uint64_t begin_receive() const { return check_round_ + 1; }
+  std::uint64_t begin_receive(std::uint32_t partition_index = 0) const {
+    return partitions_[partition_index].check_round + 1;
+  }
   void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
   /// Returns the ownership check that a `pop_deliveries` needed, or null.
-  std::unique_ptr<StoreRequest> take_check(Instant now);
+  std::unique_ptr<StoreRequest> take_check(Instant now, std::uint32_t partition_index = 0);
   /// Without a `delay`, it counts as a failure and waits for `get_retry_delay`.
   void release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
                         std::optional<Duration> delay);
@@ -87,6 +97,8 @@ class DeliveryQueue {
     bool has_deliveries = false;
     /// When that can next change by itself.
     Instant deadline = kNever;
+    /// Has the bit of each partition for which `has_deliveries` holds.
+    std::uint64_t partition_mask = 0;
   };
   Readiness get_readiness(Instant now) const;
 
@@ -108,8 +120,9 @@ class DeliveryQueue {
   /// These set and clear `source.successor_time`.
   void block_source(Instant now, DeliverySource& source);
   void unblock_source(DeliverySource& source);
-  /// If a sender waits behind seconds of the application's work, appends the end of the queue. Each
-  /// source keeps messages whose turn costs reach what `get_kept_bytes` returns for its first one.
+  /// If a sender waits for memory, or a connection waits behind its sender's other ones, while the
+  /// queue has seconds of the application's work, appends the end of the queue. Each source keeps
+  /// messages whose turn costs reach what `get_kept_bytes` returns for its first one.
   void remove_excess(Instant now,
                      const std::function<std::uint64_t(const Delivery&)>& get_kept_bytes,
                      DeliveryList& removed);
@@ -130,15 +143,41 @@ class DeliveryQueue {
  private:
   using CheckedSources = std::vector<std::shared_ptr<DeliverySource>>;
 
+  struct Partition {
+    ReadyQueue ready;
+    RetrySchedule retries;
+    /// Whether another batch has been handed over since a message got one of its own.
+    bool is_retry_turn = true;
+    /// Counts the checks that have begun. It may be read without `mutex_`.
+    std::atomic<std::uint64_t> check_round = 0;
+    /// A check up to this one began before a hand-over, so it is of no use to a later call.
+    std::uint64_t used_check_round = 0;
+    /// Whether a call has found only messages that need another check.
+    bool is_check_requested = false;
+    bool is_check_in_flight = false;
+    /// When the latest check began; after a failure, when the next one may.
+    Instant check_time = Instant::min();
+    Duration check_suspended_time{};
+  };
+
+  std::uint32_t get_partition_index(const DeliverySource& source) const;
+
   // These require `mutex_`.
-  void merge_ready(DeliveryList& deliveries);
+  Partition& get_partition(const DeliverySource& source) {
+    return partitions_[get_partition_index(source)];
+  }
+  void update_delayed_bytes();
+  void merge_ready(Partition& partition, DeliveryList deliveries);
   void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
-  void remove_sources(const SourceSet& sources, DeliveryList& removed);
+  /// Appends the messages of `partition.ready` that `is_selected` to `removed`.
+  void take_ready(Partition& partition, const DeliveryFilter& is_selected, DeliveryList& removed);
+  void remove_sources(Partition& partition, const SourceSet& sources, DeliveryList& removed);
   void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
                      DeliveryList& removed);
   void return_released(std::unique_ptr<Delivery> delivery);
-  void finish_check(Instant now, const CheckedSources& sources, std::uint64_t last_ticket,
-                    const Result<std::vector<CheckResult>>& results);
+  /// The check covers the messages of `sources` up to `last_ticket`.
+  void finish_check(Instant now, Partition& partition, const CheckedSources& sources,
+                    std::uint64_t last_ticket, const Result<std::vector<CheckResult>>& results);
 
   MemoryLedger& memory_;
   const ApplicationTraits traits_;
@@ -147,26 +186,12 @@ class DeliveryQueue {
   std::shared_ptr<const std::atomic<Instant>> application_wait_time_;
   std::shared_ptr<const ApplicationLocks> application_locks_;
   std::atomic<Duration> suspended_time_{};
-  /// Counts the checks that have begun.
-  std::atomic<std::uint64_t> check_round_ = 0;
-  /// A copy of `retries_.get_bytes()`.
+  /// The sum of `retries.get_bytes()` over the partitions.
   std::atomic<std::uint64_t> delayed_bytes_ = 0;
 
   mutable std::mutex mutex_;
-  /// Sorted by ticket.
-  std::deque<std::unique_ptr<Delivery>> ready_;
-  RetrySchedule retries_;
-  /// Whether another batch has been handed over since a message got one of its own.
-  bool is_retry_turn_ = true;
+  std::vector<Partition> partitions_;
   std::uint64_t last_ticket_ = 0;
-  /// How many messages the next check should cover.
-  std::size_t check_demand_ = 0;
-  /// A check up to this one began before a hand-over, so it is of no use to a later call.
-  std::uint64_t used_check_round_ = 0;
-  bool is_check_out_ = false;
-  /// When the latest check began; after a failure, when the next one may.
-  Instant check_time_ = Instant::min();
-  Duration check_suspended_time_{};
   StorageHealth storage_health_;
   DeliveryList returned_;
   std::vector<Event> events_;

@@ -1,6 +1,7 @@
 #include "runtime/receiver/inbox.hpp"
 
 #include <algorithm>
+#include <bit>
 
 namespace pullwire {
 namespace {
@@ -30,7 +31,11 @@ Result<std::shared_ptr<Inbox>> Inbox::open(DeliveryQueue& queue, StoreExecutor& 
 
 Inbox::Inbox(DeliveryQueue& queue, StoreExecutor& executor, const Logger& logger,
              UniqueDescriptor descriptor)
-    : queue_(queue), executor_(executor), logger_(logger), signal_(std::move(descriptor)) {}
+    : queue_(queue),
+      executor_(executor),
+      logger_(logger),
+      waiters_(queue.get_traits().partition_count),
+      signal_(std::move(descriptor)) {}
 
 void Inbox::publish_events(std::vector<Event>& events, Instant raise_time) {
   if (events.empty()) {
@@ -50,18 +55,21 @@ void Inbox::publish_events(std::vector<Event>& events, Instant raise_time) {
     update_signal();
   }
   events.clear();
-  condition_.notify_all();
+  wake_all_waiters();
 }
 
-DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
-                                        bool stops_at_event) {
+DeliveryList Inbox::wait_for_deliveries(Instant deadline, PopRequest request, bool stops_at_event) {
   const auto has_event = [&] { return stops_at_event && events_.has_unseen_event(); };
   DeliveryList handed;
   std::unique_lock lock(mutex_);
-  PopRequest request{is_stopped_ ? 0 : queue_.begin_receive(), max_count};
-  while (max_count > 0 && !is_stopped_) {
+  Waiters& waiters = waiters_[request.partition_index];
+  const std::uint64_t own_count = std::min<std::uint64_t>(request.max_count, UINT32_MAX);
+  waiters.requested_count += own_count;
+  request.check_round = is_stopped_ ? 0 : queue_.begin_receive(request.partition_index);
+  while (request.max_count > 0 && !is_stopped_) {
     request.is_last_attempt = read_clock() >= deadline;
-    const std::uint64_t notification_count = notification_count_;
+    request.concurrent_count = waiters.requested_count - own_count;
+    const std::uint64_t notification_count = waiters.notification_count;
     lock.unlock();
     pop_deliveries(request, handed);
     lock.lock();
@@ -69,17 +77,24 @@ DeliveryList Inbox::wait_for_deliveries(Instant deadline, std::size_t max_count,
       break;
     }
     update_signal();
-    if (notification_count == notification_count_) {
-      wait_for_change(lock, deadline);
+    if (notification_count == waiters.notification_count) {
+      wait_for_change(lock, waiters, deadline);
     }
   }
+  waiters.requested_count -= own_count;
   if (stops_at_event) {
     events_.mark_seen();
   }
-  if (update_signal()) {
-    condition_.notify_one();
+  if ((update_signal() >> request.partition_index & 1U) != 0) {
+    waiters.condition.notify_one();
   }
   return handed;
+}
+
+bool Inbox::wait_for_event(Instant deadline) {
+  std::unique_lock lock(mutex_);
+  event_condition_.wait_until(lock, deadline, [this] { return is_stopped_ || !events_.empty(); });
+  return !is_stopped_;
 }
 
 HealthStatistics Inbox::get_health() {
@@ -134,7 +149,12 @@ void Inbox::stop_deliveries() {
     is_stopped_ = true;
     update_signal();
   }
-  condition_.notify_all();
+  wake_all_waiters();
+}
+
+bool Inbox::is_stopped() {
+  const std::lock_guard lock(mutex_);
+  return is_stopped_;
 }
 
 void Inbox::close() {
@@ -159,7 +179,9 @@ void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
     queue_.set_suspended_time(read_suspended_time());
     queue_.pop_deliveries(read_clock(), request, handed);
     std::unique_ptr<StoreRequest> check =
-        handed.empty() && queue_.is_store_shared() ? queue_.take_check(read_clock()) : nullptr;
+        handed.empty() && queue_.is_store_shared()
+            ? queue_.take_check(read_clock(), request.partition_index)
+            : nullptr;
     if (check) {
       check = executor_.execute_request(std::move(check), finish_check);
     }
@@ -179,7 +201,7 @@ void Inbox::forward_queue_output() {
   notify_application();
 }
 
-bool Inbox::update_signal() {
+std::uint64_t Inbox::update_signal() {
   const Instant now = read_clock();
   const DeliveryQueue::Readiness readiness =
       is_stopped_ ? DeliveryQueue::Readiness() : queue_.get_readiness(now);
@@ -195,33 +217,55 @@ bool Inbox::update_signal() {
     };
     timer_.post_task(handle_timer, timer_time_);
   }
-  return readiness.has_deliveries;
+  return readiness.partition_mask;
+}
+
+void Inbox::wake_all_waiters() {
+  for (Waiters& waiters : waiters_) {
+    waiters.condition.notify_all();
+  }
+  event_condition_.notify_all();
 }
 
 void Inbox::notify_application(Duration poll_interval) {
   std::unique_lock lock(mutex_);
-  ++notification_count_;
-  update_signal();
+  std::uint64_t wake_mask = 0;
+  for (std::uint64_t mask = update_signal(); mask != 0; mask &= mask - 1) {
+    const auto index = static_cast<std::size_t>(std::countr_zero(mask));
+    ++waiters_[index].notification_count;
+    if (poll_interval == 0s || waiters_[index].polling_count == 0) {
+      wake_mask |= std::uint64_t{1} << index;
+    }
+  }
   if (poll_interval > 0s) {
     poll_interval_ = poll_interval;
     poll_end_time_ = read_clock() + kMaxEmptyPollCount * poll_interval;
   }
-  const bool needs_wake_up = poll_interval == 0s || polling_count_ == 0;
   lock.unlock();
-  if (needs_wake_up) {
-    condition_.notify_one();
+  for (; wake_mask != 0; wake_mask &= wake_mask - 1) {
+    waiters_[static_cast<std::size_t>(std::countr_zero(wake_mask))].condition.notify_one();
   }
 }
 
-void Inbox::wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline) {
+void Inbox::wait_for_change(std::unique_lock<std::mutex>& lock, Waiters& waiters,
+                            Instant deadline) {
   const Instant now = read_clock();
   if (now >= poll_end_time_) {
-    condition_.wait_until(lock, deadline);
+    waiters.condition.wait_until(lock, deadline);
     return;
   }
-  ++polling_count_;
-  condition_.wait_until(lock, std::min(deadline, now + poll_interval_));
-  --polling_count_;
+  ++waiters.polling_count;
+  waiters.condition.wait_until(lock, std::min(deadline, now + poll_interval_));
+  --waiters.polling_count;
+}
+
+std::vector<Message> make_messages(DeliveryList deliveries, const std::shared_ptr<Inbox>& inbox) {
+  std::vector<Message> messages;
+  messages.reserve(deliveries.size());
+  for (auto& delivery : deliveries) {
+    messages.emplace_back(std::move(delivery), inbox);
+  }
+  return messages;
 }
 
 }  // namespace pullwire

@@ -6,6 +6,7 @@
 #include <shared_mutex>
 
 #include "base/process_bound.hpp"
+#include "pullwire/receiver.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/logger.hpp"
@@ -38,8 +39,11 @@ class Inbox : public ProcessBound {
   void publish_events(std::vector<Event>& events, Instant raise_time = {});
 
   /// Returns nothing at `deadline`, after `stop_deliveries` and, with `stops_at_event`, once for
-  /// each arrival of events.
-  DeliveryList wait_for_deliveries(Instant deadline, std::size_t max_count, bool stops_at_event);
+  /// each arrival of events. It reads `max_count`, `partition_index` and `sender_limits` of
+  /// `request`.
+  DeliveryList wait_for_deliveries(Instant deadline, PopRequest request, bool stops_at_event);
+  /// Returns true at `deadline` or once an event is queued, and false after `stop_deliveries`.
+  bool wait_for_event(Instant deadline);
   std::vector<Event> take_events();
   /// Returns until when `take_events` has returned all of the sender's reports of `kind`.
   Instant get_polled_report_time(const std::string& sender_name, EventKind kind);
@@ -52,17 +56,29 @@ class Inbox : public ProcessBound {
 
   /// Hands over nothing more.
   void stop_deliveries();
+  bool is_stopped();
   /// Call it after `stop_deliveries`, once the I/O threads have ended.
   void close();
 
  private:
+  /// The calls that wait for one partition of the queue.
+  struct Waiters {
+    std::condition_variable condition;
+    /// The sum of their `max_count`, each limited to UINT32_MAX.
+    std::uint64_t requested_count = 0;
+    /// Those whose timeout is at most `poll_interval_`.
+    std::uint32_t polling_count = 0;
+    std::uint64_t notification_count = 0;
+  };
+
   void pop_deliveries(const PopRequest& request, DeliveryList& handed);
   /// Passes on what the queue has for the shards and the application.
   void forward_queue_output();
-  /// Requires `mutex_`. Returns whether deliveries are available.
-  bool update_signal();
+  /// Requires `mutex_`. Returns the mask of the partitions that have deliveries.
+  std::uint64_t update_signal();
+  void wake_all_waiters();
   /// Returns at `deadline`, after a notification, or after `poll_interval_` while polling lasts.
-  void wait_for_change(std::unique_lock<std::mutex>& lock, Instant deadline);
+  void wait_for_change(std::unique_lock<std::mutex>& lock, Waiters& waiters, Instant deadline);
 
   DeliveryQueue& queue_;
   StoreExecutor& executor_;
@@ -74,20 +90,21 @@ class Inbox : public ProcessBound {
   bool is_closed_ = false;
 
   std::mutex mutex_;
-  std::condition_variable condition_;
+  /// By partition index.
+  std::vector<Waiters> waiters_;
+  std::condition_variable event_condition_;
   EventQueue events_;
   std::map<std::pair<std::string, EventKind>, Instant> queued_report_times_;
   std::map<std::pair<std::string, EventKind>, Instant> polled_report_times_;
   LevelSignal signal_;
   Duration poll_interval_{};
   Instant poll_end_time_;
-  /// The waiting threads whose timeout is at most `poll_interval_`.
-  std::uint32_t polling_count_ = 0;
-  std::uint64_t notification_count_ = 0;
   bool is_stopped_ = false;
   /// When `timer_` next notifies the application.
   Instant timer_time_ = kNever;
   Worker timer_{"pullwire-retry"};
 };
+
+std::vector<Message> make_messages(DeliveryList deliveries, const std::shared_ptr<Inbox>& inbox);
 
 }  // namespace pullwire

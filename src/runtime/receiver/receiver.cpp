@@ -53,20 +53,16 @@ std::vector<std::string> Receiver::get_addresses() const {
 std::vector<Message> Receiver::receive_batch(Duration timeout, std::size_t max_count) {
   return call_runtime(*runtime_, [&] {
     const auto& inbox = runtime_->get_inbox();
-    DeliveryList deliveries = inbox->wait_for_deliveries(make_deadline(timeout), max_count, true);
-    std::vector<Message> messages;
-    messages.reserve(deliveries.size());
-    for (auto& delivery : deliveries) {
-      messages.emplace_back(std::move(delivery), inbox);
-    }
-    return messages;
+    return make_messages(
+        inbox->wait_for_deliveries(make_deadline(timeout), {.max_count = max_count}, true), inbox);
   });
 }
 
 std::optional<Message> Receiver::receive(Duration timeout) {
   return call_runtime(*runtime_, [&]() -> std::optional<Message> {
     const auto& inbox = runtime_->get_inbox();
-    DeliveryList deliveries = inbox->wait_for_deliveries(make_deadline(timeout), 1, false);
+    DeliveryList deliveries =
+        inbox->wait_for_deliveries(make_deadline(timeout), {.max_count = 1}, false);
     if (deliveries.empty()) {
       return std::nullopt;
     }

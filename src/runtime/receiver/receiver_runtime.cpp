@@ -61,7 +61,8 @@ Error make_closed_error() {
 
 }  // namespace
 
-Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions options) {
+Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions options,
+                                                               std::uint32_t partition_count) {
   Status status = validate_options(options);
   for (const std::string& name : options.known_headers) {
     status = status ? validate_header_name("known_headers", name) : status;
@@ -89,8 +90,8 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
   if (!audit_log) {
     return audit_log.error();
   }
-  auto runtime =
-      std::make_unique<ReceiverRuntime>(std::move(options), config, std::move(*listeners));
+  auto runtime = std::make_unique<ReceiverRuntime>(std::move(options), config,
+                                                   std::move(*listeners), partition_count);
   runtime->audit_log_ = std::move(*audit_log);
   if (config.socket_buffer < config.link_buffer) {
     runtime->logger_.write_line(
@@ -113,13 +114,13 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
 }
 
 ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config,
-                                 Listeners listeners)
+                                 Listeners listeners, std::uint32_t partition_count)
     : acknowledges_explicitly_(options.explicit_acknowledgement),
       logger_(std::move(options.log)),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       revocation_store_(options.receipts, engine_, logger_, [this] { verify_peers(); }),
       core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
-            options.server_id, {options.transactional, options.known_headers}),
+            options.server_id, {options.transactional, options.known_headers, partition_count}),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
       authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),

@@ -17,8 +17,10 @@ namespace pullwire {
 /// Implements Receiver. Thread-safe.
 class ReceiverRuntime : public ProcessBound {
  public:
-  static Result<std::unique_ptr<ReceiverRuntime>> open(ReceiverOptions options);
-  ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config, Listeners listeners);
+  static Result<std::unique_ptr<ReceiverRuntime>> open(ReceiverOptions options,
+                                                       std::uint32_t partition_count = 1);
+  ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config, Listeners listeners,
+                  std::uint32_t partition_count);
   ~ReceiverRuntime();
 
   const std::shared_ptr<Inbox>& get_inbox() const { return inbox_; }

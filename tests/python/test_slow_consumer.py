@@ -1,10 +1,9 @@
-"""Known issues of a slow consumer."""
+"""A slow consumer leaves the backlogs at their senders."""
 
 import time
 
 from command_case import wait_until
 from endpoint_case import EndpointCase
-from expected_failure import check_known_issue
 from pullwire import sql
 
 PAYLOAD_SIZE = 16384
@@ -12,7 +11,7 @@ APPLY_SECONDS = 0.01
 
 
 class SlowConsumerTest(EndpointCase):
-    def test_slow_consumer_pulls_whole_backlog(self) -> None:
+    def test_slow_consumer_holds_only_seconds_of_work(self) -> None:
         applied_tags: list[int] = []
 
         def apply(_: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
@@ -35,4 +34,4 @@ class SlowConsumerTest(EndpointCase):
             wait_until(lambda: len(applied_tags) >= 10 * count)
         held_count = consumer.receiver.get_statistics().unconsumed_bytes / PAYLOAD_SIZE
         held_seconds = held_count * APPLY_SECONDS
-        check_known_issue(held_seconds < 5, f"the receiver holds {held_seconds:.0f} s of work")
+        self.assertLess(held_seconds, 5)

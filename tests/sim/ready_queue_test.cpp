@@ -1,0 +1,125 @@
+#include "receiver/delivery/ready_queue.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace pullwire {
+namespace {
+
+/// Each sender's name is one character.
+class ReadyQueueTest : public testing::Test {
+ protected:
+  void push_deliveries(std::string_view sender_names) {
+    for (const char name : sender_names) {
+      auto& source = sources_[name];
+      if (!source) {
+        source.reset(new DeliverySource{.key = {.sender_name = {name}}});
+      }
+      queue_.push_delivery(std::make_unique<Delivery>(
+          Delivery{.source = source, .retry = {.ticket = ++last_ticket_}}));
+    }
+  }
+
+  /// Returns the sender names of the next batch, and moves it to `batch_`.
+  std::string take_batch(std::size_t count, const SenderBatchLimits& limits = {}) {
+    // A call that waits for an ownership check selects before and after it.
+    queue_.select_deliveries(count, &limits);
+    queue_.select_deliveries(count, &limits);
+    batch_.clear();
+    std::string names;
+    for (auto& selection = queue_.get_selection(); !selection.empty() && names.size() < count;
+         selection.pop_front()) {
+      names += batch_.emplace_back(std::move(selection.front()))->source->key.sender_name;
+    }
+    return names;
+  }
+
+  ReadyQueue queue_;
+  std::map<char, std::shared_ptr<DeliverySource>> sources_;
+  std::uint64_t last_ticket_ = 0;
+  DeliveryList batch_;
+};
+
+TEST_F(ReadyQueueTest, MessagesThatFitKeepTheOrderOfArrival) {
+  push_deliveries("abacb");
+  EXPECT_EQ(take_batch(5), "abacb");
+  EXPECT_TRUE(queue_.empty());
+}
+
+TEST_F(ReadyQueueTest, BacklogsTakeTurnsOfOneBatch) {
+  push_deliveries("aaaaaaabbbbbbb");
+  EXPECT_EQ(take_batch(3), "aaa");
+  EXPECT_EQ(take_batch(3), "bbb");
+  EXPECT_EQ(take_batch(3), "aaa");
+  EXPECT_EQ(take_batch(3), "bbb");
+  EXPECT_EQ(take_batch(3), "ab");
+}
+
+TEST_F(ReadyQueueTest, SingleMessagesTakeUpToHalfOfTheNextBatch) {
+  push_deliveries("aaaaaaaabbbbbbbb");
+  EXPECT_EQ(take_batch(4), "aaaa");
+  push_deliveries("cde");
+  EXPECT_EQ(take_batch(4), "cdbb");
+}
+
+TEST_F(ReadyQueueTest, LimitedSenderLeavesTheRestOfTheBatchToOthers) {
+  push_deliveries("aaaaab");
+  EXPECT_EQ(take_batch(8, {{"a", 2}}), "baa");
+  EXPECT_EQ(take_batch(8, {{"a", 2}}), "aa");
+}
+
+TEST_F(ReadyQueueTest, OnlyOneBatchOfReturnedMessagesPrecedesTheOtherSenders) {
+  push_deliveries("aaaaaaaa");
+  take_batch(8);
+  DeliveryList returned = std::move(batch_);
+  push_deliveries("bbbbbb");
+  EXPECT_EQ(take_batch(2), "bb");
+  queue_.merge_deliveries(std::move(returned));
+  EXPECT_EQ(take_batch(2), "aa");
+  EXPECT_EQ(take_batch(2), "bb");
+}
+
+TEST_F(ReadyQueueTest, EachSendersOldestMessageComesFirstAfterRandomOperations) {
+  std::mt19937 random(1);
+  std::map<const DeliverySource*, std::set<std::uint64_t>> queued_tickets;
+  DeliveryList removed;
+  for (int step = 0; step < 20'000 || !queue_.empty(); ++step) {
+    const auto operation = step < 20'000 ? random() % 8 : 0;
+    if (operation < 3) {
+      take_batch(1 + random() % 6,
+                 random() % 4 == 0 ? SenderBatchLimits{{"a", 1}} : SenderBatchLimits{});
+      for (auto& delivery : batch_) {
+        auto& tickets = queued_tickets[delivery->source.get()];
+        ASSERT_EQ(tickets.extract(tickets.begin()).value(), delivery->retry.ticket);
+        if (random() % 4 == 0) {
+          removed.push_back(std::move(delivery));
+        }
+      }
+    } else if (operation < 6) {
+      const auto name = static_cast<char>('a' + random() % 4);
+      for (auto count = random() % 6; count > 0; --count) {
+        push_deliveries({&name, 1});
+        queued_tickets[sources_[name].get()].insert(last_ticket_);
+      }
+    } else if (operation == 6) {
+      queue_.visit_deliveries([&](std::unique_ptr<Delivery>& delivery) {
+        if (random() % 16 == 0) {
+          queued_tickets[delivery->source.get()].erase(delivery->retry.ticket);
+          removed.push_back(std::move(delivery));
+        }
+      });
+    } else if (!removed.empty()) {
+      for (const auto& delivery : removed) {
+        queued_tickets[delivery->source.get()].insert(delivery->retry.ticket);
+      }
+      queue_.merge_deliveries(std::exchange(removed, {}));
+    }
+  }
+  for (const auto& [source, tickets] : queued_tickets) {
+    EXPECT_TRUE(tickets.empty());
+  }
+}
+
+}  // namespace
+}  // namespace pullwire
