@@ -21,6 +21,9 @@ These remain:
 - An unnamed outbox need not hear of a diverged one, which it cannot tell from another program.
 - A hand-over after `not_delivered` at a transactional receiver, and the lab's late record of a SQL consumer's hand-over, are
   [a paused receiver](limits-of-the-promises.md). The claim fences both, and both checkers still require one effect at most.
+- A restore can bring back the effect of a message while its `not_delivered` is on the way to the application (seed 93100645: consumed, restored to an earlier backup,
+  withdrawn, and restored to the later backup). The sender is then in the same state as without the second restore, in which that outcome is true. The oracle
+  already accepted a second restore just after the outcome. In both cases it requires `receipts_lost` at both ends, which came 40 ms later in that seed.
 - A withdrawn message does not count against `send_buffer`, since its payload is freed.
 - The model allows repeats after a rollback that keeps the incarnation. It still trusts drain records of a shared store, which the code does not.
 - The audit does not measure an outbox's memory, and the simulator allows stalls of up to 60 s.

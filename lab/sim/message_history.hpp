@@ -65,6 +65,8 @@ struct MessageHistory {
   Duration stored_time{};
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
+  /// Whether a restore has replaced a committed verdict with the `consumed` of an earlier history.
+  bool was_effect_restored = false;
   /// Whether later rejections have made its verdict `forgotten`.
   bool was_verdict_trimmed = false;
   /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.
