@@ -45,7 +45,8 @@ ReceiverShard::ReceiverShard(Instant now, std::uint32_t index, Budget& budget, D
       sessions_(std::make_unique<SessionTable>(*context_)),
       attaches_(std::make_unique<AttachQueue>(now, *context_)),
       acceptor_(std::make_unique<ConnectionAcceptor>(*context_, *sessions_, *attaches_)),
-      watcher_(std::make_unique<OwnershipWatcher>(*context_)) {}
+      watcher_(std::make_unique<OwnershipWatcher>(*context_)),
+      check_time_(now) {}
 
 ReceiverShard::~ReceiverShard() = default;
 
@@ -68,6 +69,7 @@ void ReceiverShard::observe_socket_wait(Instant now, Instant arrival_time) {
   // What a packet waited during a pause of the thread says nothing about the next packet.
   context_->socket_wait = std::clamp<Duration>(
       previous_read_time_ - std::max(arrival_time, backlog_start_time_), 0s, kMaxSocketWait);
+  context_->delay_reporter.add_pause(now - arrival_time);
   LinkObservation& observation = context_->report.observation;
   ++observation.read_packet_count;
   observation.min_socket_wait = std::min(observation.min_socket_wait, context_->socket_wait);
@@ -190,12 +192,14 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
 }
 
 void ReceiverShard::run_checks(Instant now) {
+  context_->delay_reporter.add_pause(now - check_time_);
   check_time_ = now + kCheckInterval * (sessions_->size() > kManySessionCount ? 2 : 1);
   reset_hint_allowance_ = kResetHintsPerInterval;
   DeliveryList returned;
   context_->queue.take_returned(context_->shard_index, returned);
   handle_settlements(now, returned);
   sessions_->check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
+  context_->delay_reporter.finish_interval(now);
   std::erase_if(context_->records, [&](const auto& entry) {
     ConnectionRecord& record = *entry.second;
     if (!record.has_ended()) {

@@ -7,6 +7,7 @@
 #include "base/random.hpp"
 #include "budget/budget.hpp"
 #include "handshake/session_reset.hpp"
+#include "receiver/delay_reporter.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
 #include "receiver/ownership/connection_record.hpp"
 #include "receiver/ownership/report_tracker.hpp"
@@ -41,6 +42,7 @@ struct ShardContext {
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};
+  DelayReporter delay_reporter;
 
   ShardReport report;
   /// The numbers of the sessions with news for the budget.

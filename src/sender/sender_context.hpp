@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "base/pause_tracker.hpp"
 #include "base/storage_health.hpp"
 #include "sender/congestion/uplink_controller.hpp"
 #include "sender/messages/outbox_writer.hpp"
@@ -54,6 +55,8 @@ struct SenderContext {
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
   /// How many sessions had data to send in the previous poll.
   std::uint32_t backlogged_count = 0;
+  /// How late the receivers have answered the polls of a FailoverDetector.
+  PauseTracker reply_delays;
   OutboxWriter outbox;
   OutboxSpace outbox_space;
   StorageHealth storage_health;

@@ -31,6 +31,8 @@ inline constexpr std::uint64_t kReplyDroppedFlag = 1;
 inline constexpr std::uint64_t kGreaseFlag = 64;
 
 inline constexpr std::uint64_t kMaxWireRate = std::uint64_t{1} << 40U;
+/// The unit of DelayReport::link_rate, in bytes per second.
+inline constexpr std::uint64_t kLinkRateUnit = 1U << 16U;
 
 /// The index of an enumerator is its wire value, so these tables may only be appended to. A value
 /// without an entry, in either direction, maps to the first entry.

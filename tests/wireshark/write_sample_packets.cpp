@@ -117,7 +117,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .max_rate = 13,
                                   .max_burst = 14,
                                   .unscheduled_limit = 15,
-                                  .is_sender_reverted = true});
+                                  .is_sender_reverted = true,
+                                  .delays = {16ms, 17ms, 18ms, 19ms, 20 * 64_KiB}});
   IntervalSet kept_sequences;
   kept_sequences.insert({11, 15});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,

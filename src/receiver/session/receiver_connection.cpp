@@ -218,6 +218,10 @@ Status ReceiverConnection::handle_data(Instant now, Instant sender_start_time,
   if (!reassembly_.add_frame(now, sender_start_time, frame)) {
     return make_violation("sent contradictory or too many fragments of a message");
   }
+  if (record_->has_outstanding_messages() && !reassembly_.is_incomplete(frame.sequence) &&
+      !(frame.is_ordered && reassembly_.has_gap_before(frame.sequence))) {
+    outcome_timer_.add_message(now, frame.sequence);
+  }
   return {};
 }
 
@@ -274,6 +278,8 @@ void ReceiverConnection::report_outcome(Instant now, OutcomeRun run) {
     timed_outcome_index_ = outcome_log_.get_end_index();
     timed_outcome_time_ = now;
   }
+  outcome_timer_.record_outcome(now, run.sequences.end);
+  context_.delay_reporter.record_outcome(now);
   append_outcome(std::move(run));
   session_.schedule_control(now);
 }
@@ -295,13 +301,25 @@ ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
   ConnectionWindowFrame window{.connection_id = id_};
   admission_.fill_window(now, window);
   window.has_loss_report = record_->has_loss_report();
+  window.is_throttled = is_throttled(now);
+  return window;
+}
+
+bool ReceiverConnection::is_throttled(Instant now) const {
   const SenderPolicy& policy = sender_.policy;
   const bool is_quota_used =
       policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
-  window.is_throttled = policy.paused || policy.rate_cap != 0 || is_quota_used ||
-                        context_.memory.is_paused() || record_->is_held() ||
-                        record_->waits_for_retry(now);
-  return window;
+  return policy.paused || policy.rate_cap != 0 || is_quota_used || context_.memory.is_paused() ||
+         record_->is_held() || record_->waits_for_retry(now);
+}
+
+void ReceiverConnection::report_wait(Instant now, std::optional<Duration> credit_wait) {
+  const std::optional<Duration> wait = std::max(outcome_timer_.take_wait(now), credit_wait);
+  if (wait && is_throttled(now)) {
+    outcome_timer_.restart_waits(now);
+  } else if (wait) {
+    context_.delay_reporter.add_wait(*wait);
+  }
 }
 
 ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {

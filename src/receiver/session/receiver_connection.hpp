@@ -4,6 +4,7 @@
 #include "receiver/ownership/attach_queue.hpp"
 #include "receiver/session/admission.hpp"
 #include "receiver/session/outcome_log.hpp"
+#include "receiver/session/outcome_timer.hpp"
 
 namespace pullwire {
 
@@ -65,12 +66,18 @@ class ReceiverConnection {
   ConnectionWindowFrame make_window(Instant now);
   bool has_waiting_unordered() const { return status_.has_waiting_unordered; }
 
+  /// Adds the longest wait since the previous call to the shard's DelayReport. `credit_wait` is
+  /// that of the session.
+  void report_wait(Instant now, std::optional<Duration> credit_wait);
+
   ConnectionStatistics get_statistics(Instant now) const;
 
  private:
   /// A reverted sender can take the ack of its discarded run's packet for that of its own, and then
   /// never retransmits it. Revokes the window if the latest statuses show that.
   void check_false_ack(Instant now);
+  /// See ConnectionWindowFrame::is_throttled.
+  bool is_throttled(Instant now) const;
   /// Returns the first sequence that the sender may not use yet.
   std::uint64_t get_end_sequence() const;
   /// Returns the first sequence whose entry in a waiting list is ignored.
@@ -97,6 +104,7 @@ class ReceiverConnection {
   Reassembly reassembly_;
   Admission admission_;
   OutcomeLog outcome_log_;
+  OutcomeTimer outcome_timer_;
   std::uint64_t reattach_outcome_index_ = UINT64_MAX;
   /// No run from `timed_outcome_index_` on was sent before `timed_outcome_time_`.
   std::uint64_t timed_outcome_index_ = 0;

@@ -370,6 +370,12 @@ Status ReceiverSession::run_checks(Instant now) {
   const bool is_window_outdated =
       connections_.check_progress(now, receive_time_, credit_.get_limit());
   handle_memory_release();
+  // The demand of a sender that has died is never met.
+  const auto credit_wait =
+      now < receive_time_ + kActiveTime ? credit_.get_credit_wait(now) : std::nullopt;
+  for (const auto& connection : connections_) {
+    connection->report_wait(now, credit_wait);
+  }
   if (status_.number != 0 &&
       (is_window_outdated ||
        (credit_.has_new_offer() && now > control_send_time_ + kWindowRepeatInterval))) {
@@ -395,6 +401,7 @@ void ReceiverSession::fill_window(Instant now) {
   window_.timestamp = now - start_time_;
   window_.echoed_timestamp = echo_.timestamp + (now - echo_.arrival_time);
   window_.output_delay = context_.socket_wait + context_.budget_state.reply_interval;
+  window_.delays = context_.delay_reporter.make_report(now, context_.budget_state.link_rate);
   if (credit_.has_new_offer()) {
     // The budget must know the offer before a burst, also that of an idle sender.
     mark_changed();

@@ -24,6 +24,9 @@ class SessionCredit {
     return !has_offer() && make_offer().credit + get_unscheduled_cap() != 0;
   }
 
+  /// Returns how long the sender's oldest unsent byte has waited for a congested link, or nothing.
+  std::optional<Duration> get_credit_wait(Instant now) const;
+
   /// Returns false if the sender has spent credit that it never had. `session_start` is the zero of
   /// the session clock.
   [[nodiscard]] bool record_packet(const SenderPacket& packet, const Datagram& datagram,
@@ -82,6 +85,8 @@ class SessionCredit {
   double rate_ = kUnmeasuredRate;
   Duration round_trip_time_{};
   Instant unsent_time_;
+  /// The first of the latest statuses that all had a backlog.
+  Instant backlog_start_time_;
   std::uint8_t reply_path_ = 0;
   WindowedMinimum min_round_trip_time_;
   Duration latest_queue_delay_{};

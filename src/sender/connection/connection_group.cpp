@@ -8,9 +8,6 @@ namespace {
 /// Covers a failover, and a takeover from a dead instance of the outbox.
 constexpr Duration kMaxHoldTime = 3s;
 constexpr Duration kWaitCheckInterval = 100ms;
-/// A connection moves after this wait, if that of another member is this many times shorter.
-constexpr Duration kMinSlowWait = 600ms;
-constexpr int kSlowWaitFactor = 4;
 
 }  // namespace
 
@@ -124,58 +121,24 @@ Instant ConnectionGroup::update_state(Instant now) {
   return std::min(share_tag_ceiling(now), check_waits(now));
 }
 
-bool ConnectionGroup::is_much_faster(Instant now, const ReceiverEndpoint& endpoint,
-                                     const WaitMeter& slow_meter) const {
-  const Duration wait = slow_meter.get_wait(now);
-  bool has_evidence = false;
-  for (SenderConnection* connection : connections_) {
-    if (connection->find_active_endpoint() != &endpoint) {
-      continue;
-    }
-    const WaitMeter& meter = connection->get_wait_meter();
-    // A throttled connection's wait is not measured, but its recent outcome is better than none.
-    const bool is_faster = connection->find_attachment()->get_window().is_throttled
-                               ? slow_meter.get_outcome_time() <= now - wait &&
-                                     meter.get_outcome_time() > now - wait / kSlowWaitFactor
-                               : kSlowWaitFactor * meter.get_wait(now) <= wait;
-    if (!is_faster) {
-      return false;
-    }
-    has_evidence |= meter.get_outcome_time() > now - wait / 2 || wait >= kMinWaitForIdleMember;
-  }
-  return has_evidence;
-}
-
 Instant ConnectionGroup::check_waits(Instant now) {
   if (now < wait_check_time_) {
     return wait_check_time_;
   }
+  // Each decision reads the waits of the other connections.
   bool has_messages = false;
   for (SenderConnection* connection : connections_) {
-    if (connection->find_active_endpoint() != nullptr) {
-      connection->get_wait_meter().add_sample(now, *connection->find_attachment());
-      has_messages |= connection->get_ledger().get_queue().has_stored_messages();
-    }
+    has_messages |= connection->sample_wait(now);
   }
   if (!has_messages) {
     return kNever;
   }
   wait_check_time_ = now + kWaitCheckInterval;
-  bool has_slow_connection = false;
+  bool has_moved = false;
   for (SenderConnection* connection : connections_) {
-    const Duration wait =
-        connection->find_active_endpoint() ? connection->get_wait_meter().get_wait(now) : 0s;
-    for (std::size_t index = 0; wait >= kMinSlowWait && index < connection->count_receivers();
-         ++index) {
-      if (connection->may_leave_slow_receiver(now, index) &&
-          is_much_faster(now, connection->get_endpoint(index), connection->get_wait_meter())) {
-        connection->move_from_slow_receiver(now, index);
-        has_slow_connection = true;
-        break;
-      }
-    }
+    has_moved |= connection->check_wait(now);
   }
-  return has_slow_connection ? now : wait_check_time_;
+  return has_moved ? now : wait_check_time_;
 }
 
 Instant ConnectionGroup::share_tag_ceiling(Instant now) {

@@ -59,10 +59,6 @@ class ConnectionGroup {
   void remove_finished_routes();
   Instant share_tag_ceiling(Instant now);
   Instant check_waits(Instant now);
-  /// Returns whether the group's connections at `endpoint` show that it is much faster than the
-  /// receiver of `slow_meter`.
-  bool is_much_faster(Instant now, const ReceiverEndpoint& endpoint,
-                      const WaitMeter& slow_meter) const;
 
   SenderContext& context_;
   GroupConfig config_;

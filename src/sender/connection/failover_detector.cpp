@@ -3,23 +3,15 @@
 namespace pullwire {
 namespace {
 
-/// On a short path, a receiver that merely waits for a CPU is silent for many round trips.
-constexpr Duration kMinSuspicionTime = 80ms;
 /// These polls are outside the session's control allowance, and on a full link they cause timeouts.
 constexpr Duration kMinSuspicionInterval = kMaxPollInterval;
 
 }  // namespace
 
-bool is_answering(const SenderSession& session) {
-  return std::ranges::any_of(session.get_paths(), [](const auto& path) {
-    return !path->is_retired() && path->get_timeout_count() == 0;
-  });
-}
-
 bool FailoverDetector::watch_best_path(const SenderSession& session) {
   const PathSet& paths = session.get_paths();
   const SenderPath* path = paths.find_path(path_index_);
-  if ((path != nullptr && path->get_timeout_count() != 0) || !is_answering(session)) {
+  if ((path != nullptr && path->get_timeout_count() != 0) || !session.is_answering()) {
     return true;
   }
   if (paths.get_control_path() != nullptr) {
@@ -30,9 +22,11 @@ bool FailoverDetector::watch_best_path(const SenderSession& session) {
 }
 
 Instant FailoverDetector::update_state(Instant now, const ReceiverEndpoint& endpoint,
-                                       const ReceiverEndpoint* alternative) {
+                                       const ReceiverEndpoint* alternative,
+                                       PauseTracker& reply_delays) {
   SenderSession& session = *endpoint.get_session();
   if (phase_ != Phase::trusted && endpoint.get_receive_time() > start_time_) {
+    reply_delays.add_pause(now, endpoint.get_receive_time() - start_time_ - round_trip_time_);
     phase_ = Phase::trusted;
     path_index_ = kMaxPathCount;
   }
@@ -65,8 +59,7 @@ Instant FailoverDetector::update_state(Instant now, const ReceiverEndpoint& endp
       phase_ = Phase::last_poll;
       // The alternative's answer shows how long the paths take that still work.
       const Duration round_trip_time = std::max(round_trip_time_, now - phase_time_);
-      phase_time_ = std::max(now + 2 * round_trip_time + session.get_ack_delay(),
-                             start_time_ + kMinSuspicionTime);
+      phase_time_ = now + 2 * round_trip_time + session.get_ack_delay();
       return phase_time_;
     }
     default:

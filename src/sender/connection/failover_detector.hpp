@@ -5,9 +5,6 @@
 
 namespace pullwire {
 
-/// Returns false once every path has timed out since its last ack.
-bool is_answering(const SenderSession& session);
-
 /// After a timeout on the best path it polls the receiver on all paths. If that stays unanswered it
 /// polls another receiver over the same uplinks. Since that one's answer may only mean that their
 /// outage has ended, the first then gets one more poll. Any packet from the first ends the
@@ -15,9 +12,9 @@ bool is_answering(const SenderSession& session);
 class FailoverDetector {
  public:
   /// Both have a session; `alternative` is null if none answers. Returns when it should next be
-  /// called.
+  /// called. Adds the lateness of an answer that ends a suspicion to `reply_delays`.
   Instant update_state(Instant now, const ReceiverEndpoint& endpoint,
-                       const ReceiverEndpoint* alternative);
+                       const ReceiverEndpoint* alternative, PauseTracker& reply_delays);
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Returns when the current suspicion began.
   Instant get_start_time() const { return start_time_; }

@@ -33,6 +33,19 @@ bool ReceiverEndpoint::has_several_hosts() const {
   return ipv4_count > 1 || std::ssize(addresses_) - ipv4_count > 1;
 }
 
+ReceiverState ReceiverEndpoint::get_state(Instant now) const {
+  if (!session_) {
+    return {};
+  }
+  ReceiverState state{.is_answering = session_->is_answering(),
+                      .delays = session_->get_delays(),
+                      .report_time = receive_time_};
+  for (const Attachment* attachment : attachments_) {
+    state.connection_wait = std::max(state.connection_wait, attachment->wait_meter.get_wait(now));
+  }
+  return state;
+}
+
 std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
   std::vector<Address> addresses = addresses_;
   std::ranges::stable_partition(

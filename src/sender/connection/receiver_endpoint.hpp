@@ -2,15 +2,13 @@
 #pragma once
 
 #include "sender/connection/attachment.hpp"
+#include "sender/connection/failover_policy.hpp"
 #include "sender/connection/reset_detector.hpp"
 #include "sender/connection/response_timeout.hpp"
 #include "sender/connection/tcp_fallback.hpp"
 #include "sender/session/black_hole_detector.hpp"
 
 namespace pullwire {
-
-/// Silence after which a connection that has a standby leaves its receiver.
-inline constexpr Duration kFailoverSilence = 500ms;
 
 Error make_silence_error(Duration silence);
 
@@ -32,6 +30,7 @@ class ReceiverEndpoint {
   SenderSession* get_session() const { return session_.get(); }
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
+  ReceiverState get_state(Instant now) const;
   /// Tells the receiver, and ends every attachment that has been requested.
   void close_session(Instant now, const Error& error);
   /// Ends the session without a further packet, since its keys may have sealed that number before.

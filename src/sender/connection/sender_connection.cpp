@@ -1,5 +1,7 @@
 #include "sender/connection/sender_connection.hpp"
 
+#include "sender/connection/group_routing.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -9,17 +11,9 @@ constexpr Duration kReconnectJitter = 50ms;
 constexpr Duration kRefusalBackoff = 100ms;
 constexpr std::uint32_t kMaxBackoffExponent = 5;
 constexpr std::uint32_t kMaxFencedExponent = 7;
-constexpr std::uint32_t kMaxSilenceExponent = 4;
-/// An attachment that ends sooner raises the backoff after a fence, or before the next return.
-constexpr Duration kStableAttachmentTime = 15s;
-constexpr Duration kReturnBackoff = 1s;
 /// Nothing of the connection is handed over during a drain.
 constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kForcedDrainTimeout = 150ms;
-/// A primary cannot show that it is fast again, so a return to a slow one starts at this backoff.
-constexpr std::uint32_t kSlowReturnExponent = 3;
-/// A message that has caused a move may cause the next after this time, which doubles with each.
-constexpr Duration kRepeatedMoveDelay = 45s;
 /// A reverted sender skips past the attach numbers of its discarded run.
 constexpr std::uint64_t kSupersededAttachNumberStep = 1U << 11U;
 
@@ -50,7 +44,8 @@ SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uin
       attach_time_(now),
       // An earlier run of this sender may have been talking to a receiver until a moment ago.
       failover_time_(now + kFailoverQuietTime),
-      extension_use_time_(now) {
+      extension_use_time_(now),
+      policy_(context.random, hash_name(context.sender_name + get_name())) {
   context.is_diagnostic |= is_diagnostic_;
   if (ledger_.count_pending_messages() != 0) {
     address_move_time_ =
@@ -69,7 +64,7 @@ bool SenderConnection::has_alternatives() const {
 std::optional<std::size_t> SenderConnection::find_open_alternative() const {
   for (std::size_t index = 0; index < endpoints_.size(); ++index) {
     const SenderSession* session = endpoints_[index]->get_session();
-    if (index != receiver_index_ && session != nullptr && is_answering(*session)) {
+    if (index != receiver_index_ && session != nullptr && session->is_answering()) {
       return index;
     }
   }
@@ -210,7 +205,7 @@ void SenderConnection::handle_reply(Instant now) {
       handle_revert(RevertedEnd::receiver);
     }
   }
-  postpone_return(now);
+  policy_.postpone_return(now);
 }
 
 bool SenderConnection::acknowledge_reports(Instant now) {
@@ -323,8 +318,9 @@ Instant SenderConnection::check_silence(Instant now) {
     return kNever;
   }
   const std::optional<std::size_t> index = find_open_alternative();
-  const Instant deadline = failover_detector_.update_state(now, *endpoints_[receiver_index_],
-                                                           index ? endpoints_[*index] : nullptr);
+  const Instant deadline =
+      failover_detector_.update_state(now, *endpoints_[receiver_index_],
+                                      index ? endpoints_[*index] : nullptr, context_.reply_delays);
   const bool has_failed = failover_detector_.has_failed();
   const Instant silence_start =
       has_failed ? failover_detector_.get_start_time() : session->get_silence_start();
@@ -332,20 +328,22 @@ Instant SenderConnection::check_silence(Instant now) {
     return deadline;
   }
   // On a path that stalls, the member that has just answered is the next to seem silent.
-  if (const Instant stable_time = attachment_->start_time + kStableAttachmentTime;
-      silence_count_ != 0 && now < stable_time && ledger_.count_pending_messages() == 0) {
+  if (const Instant stable_time = attachment_->start_time + FailoverPolicy::kStableAttachmentTime;
+      policy_.has_left_silent_receiver() && now < stable_time &&
+      ledger_.count_pending_messages() == 0) {
     return stable_time;
   }
-  if (silence_count_ != 0 && (get_wait_meter().get_outcome_time() != Instant::min() ||
-                              !has_incomplete_message(ledger_.get_queue()))) {
-    silence_count_ = 0;
+  if (policy_.has_left_silent_receiver() &&
+      (attachment_->wait_meter.get_outcome_time() != Instant::min() ||
+       !has_incomplete_message(ledger_.get_queue()))) {
+    policy_.record_progress();
   }
-  // A move discards incomplete messages, so on a path with frequent outages a large one would start
-  // again for ever.
-  const std::uint32_t exponent = std::min(std::max(silence_count_, 1U) - 1, kMaxSilenceExponent);
-  const Instant failover_time = silence_start + kFailoverSilence * (1U << exponent);
-  if ((has_failed && exponent == 0) || now >= failover_time) {
-    ++silence_count_;
+  const Duration recurring_pause = std::max(session->get_delays().recurring_pause,
+                                            context_.reply_delays.get_recurring_pause(now));
+  const Instant failover_time =
+      silence_start + policy_.get_max_silence(recurring_pause, has_failed);
+  if (now >= failover_time) {
+    policy_.record_silence();
     attachment_->was_unanswered = true;
     detach_from_receiver(now, make_silence_error(now - silence_start));
   }
@@ -396,21 +394,20 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
     address_move_time_ =
         failover_time_ + kSingleAddressLeaseMargin + history_.get_lease_extension();
   }
-  const bool was_stable = now >= attachment_->start_time + kStableAttachmentTime;
+  const bool was_stable = now >= attachment_->start_time + FailoverPolicy::kStableAttachmentTime;
   if (receiver_index_ == 0 && was_stable) {
-    return_failure_count_ = 0;
+    policy_.reset_return_backoff();
   }
   // Two senders with one outbox name at two receivers fence each other.
   const bool is_fenced = error.code == ErrorCode::fenced || error.code == ErrorCode::superseded;
   fenced_count_ = is_fenced && !was_stable ? std::min(fenced_count_ + 1, kMaxFencedExponent) : 0;
   if (state_ != State::draining || is_fenced) {
     // A failover may lead back to the slow receiver, which undoes the move.
-    slow_move_.reset();
+    policy_.forget_move();
   }
   if (state_ == State::draining && !is_fenced) {
     receiver_index_ = target_index_;
-    return_failure_count_ =
-        std::max(return_failure_count_ + 1, is_drain_forced_ ? kSlowReturnExponent : 0);
+    policy_.raise_return_backoff(is_drain_forced_);
     return;
   }
   if (const auto index = find_open_alternative(); index && !is_fenced) {
@@ -423,34 +420,66 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
   attach_time_ = now + draw_jitter(kReconnectJitter * (1U << fenced_count_));
 }
 
-void SenderConnection::postpone_return(Instant now) {
-  const Duration backoff =
-      kReturnBackoff * (1U << std::min(return_failure_count_, kMaxBackoffExponent));
-  return_time_ = now + backoff + draw_jitter(backoff);
+PendingMessages SenderConnection::get_pending_messages(Instant now) {
+  SendQueue& queue = ledger_.get_queue();
+  const std::uint64_t first_sequence = queue.get_first_sequence();
+  const std::optional<std::uint64_t> moved_sequence = policy_.get_moved_sequence();
+  return {.receiver_index = receiver_index_,
+          .is_waiting = queue.has_stored_messages() && !queue.is_throttled(),
+          .transfer_size = queue.is_acked(first_sequence)
+                               ? 0
+                               : queue.get_position(queue.get_stored_sequence()) -
+                                     queue.get_position(first_sequence),
+          .wait = attachment_->wait_meter.get_wait(now),
+          .has_moved_message =
+              moved_sequence &&
+              queue.find_pending_message({*moved_sequence, *moved_sequence + 1}) != nullptr};
 }
 
-bool SenderConnection::has_moved_message() {
-  return slow_move_ && ledger_.get_queue().find_pending_message(
-                           {slow_move_->sequence, slow_move_->sequence + 1}) != nullptr;
-}
-
-bool SenderConnection::may_leave_slow_receiver(Instant now, std::size_t index) {
-  // A message that is slow everywhere cannot be told from one whose next receiver hangs too. The
-  // doubling delay lets the first finish, and the second leave. A message that hangs every
-  // application must not reach a third one.
-  return !has_moved_message() || (now >= slow_move_->time + slow_move_->delay &&
-                                  std::ranges::count(slow_move_->receiver_indexes, index) != 0);
-}
-
-void SenderConnection::move_from_slow_receiver(Instant now, std::size_t index) {
-  SlowMove move{
-      get_wait_meter().get_waiting_sequence(), {receiver_index_, index}, now, kRepeatedMoveDelay};
-  if (has_moved_message()) {
-    move.receiver_indexes = slow_move_->receiver_indexes;
-    move.delay = 2 * slow_move_->delay;
+std::vector<ReceiverState> SenderConnection::list_receiver_states(Instant now) const {
+  std::vector<ReceiverState> states;
+  states.reserve(endpoints_.size());
+  for (const ReceiverEndpoint* endpoint : endpoints_) {
+    states.push_back(endpoint->get_state(now));
   }
-  slow_move_ = move;
-  begin_drain(now, index, true);
+  return states;
+}
+
+bool SenderConnection::sample_wait(Instant now) {
+  if (!is_transmitting()) {
+    return false;
+  }
+  attachment_->wait_meter.add_sample(now, *attachment_->connection,
+                                     endpoints_[receiver_index_]->get_session()->is_congested());
+  return ledger_.get_queue().has_stored_messages();
+}
+
+bool SenderConnection::check_wait(Instant now) {
+  if (!is_transmitting()) {
+    return false;
+  }
+  const PendingMessages messages = get_pending_messages(now);
+  if (policy_.is_receiver_slow(now, messages,
+                               endpoints_[receiver_index_]->get_session()->get_delays())) {
+    apply_decision(now, policy_.decide_move(now, messages, list_receiver_states(now)));
+  }
+  return state_ == State::draining;
+}
+
+void SenderConnection::apply_decision(Instant now, const FailoverDecision& decision) {
+  using Action = FailoverDecision::Action;
+  for (const std::size_t index : decision.receiver_indexes) {
+    if (decision.action == Action::request_reports) {
+      endpoints_[index]->get_session()->request_window();
+      continue;
+    }
+    if (decision.action == Action::move) {
+      policy_.record_move(now, get_pending_messages(now), index,
+                          std::max(attachment_->wait_meter.get_waiting_sequence(),
+                                   ledger_.get_queue().get_first_sequence()));
+    }
+    begin_drain(now, index, decision.action == Action::move);
+  }
 }
 
 void SenderConnection::begin_drain(Instant now, std::size_t target_index, bool is_forced) {
@@ -458,8 +487,10 @@ void SenderConnection::begin_drain(Instant now, std::size_t target_index, bool i
   attachment_->connection->set_mode(AttachedConnection::Mode::draining);
   target_index_ = target_index;
   is_drain_forced_ = is_forced;
-  drain_deadline_ =
-      now + (is_forced ? kForcedDrainTimeout : kDrainTimeout) + 4 * last_round_trip_time_;
+  // The round trip to a slow receiver includes the queue of its link.
+  const SenderSession& target = *endpoints_[target_index]->get_session();
+  drain_deadline_ = now + (is_forced ? kForcedDrainTimeout + 4 * target.get_round_trip_time()
+                                     : kDrainTimeout + 4 * last_round_trip_time_);
 }
 
 Instant SenderConnection::check_drain(Instant now) {
@@ -471,44 +502,55 @@ Instant SenderConnection::check_drain(Instant now) {
   } else {
     state_ = State::connected;
     attachment_->connection->set_mode(AttachedConnection::Mode::active);
-    ++return_failure_count_;
-    postpone_return(now);
+    policy_.raise_return_backoff();
+    policy_.postpone_return(now);
   }
   return kNever;
 }
 
 Instant SenderConnection::check_return(Instant now) {
-  if (receiver_index_ == 0 || !has_primary_ || state_ != State::connected || is_diagnostic_) {
+  if (receiver_index_ == 0 || !has_primary_ || !is_transmitting()) {
     return kNever;
   }
-  // A hung member never drains. If it has all connections of the group, there is no wait to compare
-  // with its own.
-  const bool is_stalled = get_wait_meter().get_wait(now) >= kMinWaitForIdleMember;
-  if (is_stalled && may_leave_slow_receiver(now, 0)) {
-    return_time_ = std::min(return_time_, now + kReturnBackoff);
-  } else if (!is_stalled && has_moved_message()) {
-    // A return would undo the move that the pending message has caused.
-    return std::max(return_time_, now + kReturnBackoff);
-  }
-  if (return_probe_ && return_probe_->error) {
+  const PendingMessages messages = get_pending_messages(now);
+  const Instant return_time = policy_.update_return_time(now, messages);
+  if (!return_probe_) {
+    if (now < return_time) {
+      return return_time;
+    }
+    start_attachment(now, return_probe_, 0, true);
+  } else if (return_probe_->error) {
     report_refused_return(*return_probe_->error);
     // Probes of a silent receiver are small, and it may be back at any time.
-    return_failure_count_ += return_probe_->was_unanswered ? 0 : 1;
-    postpone_return(now);
-    return_probe_.reset();
-  } else if (return_probe_ && return_probe_->reply) {
-    endpoints_[0]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
-    return_probe_.reset();
-    if (is_stalled && may_leave_slow_receiver(now, 0)) {
-      move_from_slow_receiver(now, 0);
-    } else {
-      begin_drain(now, 0, false);
+    if (!return_probe_->was_unanswered) {
+      policy_.raise_return_backoff();
     }
-    return drain_deadline_;
-  } else if (!return_probe_ && now >= return_time_) {
-    start_attachment(now, return_probe_, 0, true);
+    policy_.postpone_return(now);
+    return_probe_.reset();
+    return now;
+  } else if (return_probe_->reply) {
+    return finish_return_probe(now, messages);
   }
-  return return_probe_ ? kNever : return_time_;
+  return kNever;
+}
+
+Instant SenderConnection::finish_return_probe(Instant now, const PendingMessages& messages) {
+  const FailoverDecision decision = policy_.decide_return(now, messages, list_receiver_states(now));
+  if (decision.action == FailoverDecision::Action::request_reports) {
+    if (now >= report_request_time_) {
+      report_request_time_ = now + kMaxPollInterval;
+      apply_decision(now, decision);
+    }
+    return report_request_time_;
+  }
+  endpoints_[0]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
+  return_probe_.reset();
+  if (decision.action == FailoverDecision::Action::stay) {
+    policy_.raise_return_backoff();
+    policy_.postpone_return(now);
+  }
+  apply_decision(now, decision);
+  return now;
 }
 
 ConnectionStatistics SenderConnection::get_statistics(Instant now) const {

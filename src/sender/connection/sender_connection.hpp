@@ -31,16 +31,10 @@ class SenderConnection {
     return attachment_ ? attachment_->connection : nullptr;
   }
 
-  std::size_t count_receivers() const { return endpoints_.size(); }
-  /// Returns the receiver at which it is transmitting, or null. The next two require one.
-  const ReceiverEndpoint* find_active_endpoint() const {
-    return state_ == State::connected && find_attachment() ? endpoints_[receiver_index_] : nullptr;
-  }
-  WaitMeter& get_wait_meter() { return attachment_->wait_meter; }
-  /// Leaves a slow receiver for the one at `index`: by a drain if that is quick, else by a
-  /// takeover. Requires `may_leave_slow_receiver`.
-  void move_from_slow_receiver(Instant now, std::size_t index);
-  bool may_leave_slow_receiver(Instant now, std::size_t index);
+  /// For a group, at regular intervals. Returns whether it is transmitting stored messages.
+  bool sample_wait(Instant now);
+  /// Follows `sample_wait`. Returns whether it has begun to leave a slow receiver.
+  bool check_wait(Instant now);
   /// From then on it uses only receivers with the group's store. Call it before `update_state`.
   void set_group_store(GroupStore& store) { group_store_ = &store; }
 
@@ -68,15 +62,6 @@ class SenderConnection {
     /// The receiver has been asked to drain, for a move to `target_index_`.
     draining,
   };
-  /// The latest move that a message's wait has caused.
-  struct SlowMove {
-    std::uint64_t sequence;
-    /// The source and the target of the first move that the message has caused.
-    std::array<std::size_t, 2> receiver_indexes;
-    Instant time;
-    /// How long after `time` the same message may cause the next move.
-    Duration delay;
-  };
 
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
@@ -102,16 +87,19 @@ class SenderConnection {
   /// Returns the index of the first other receiver whose session is open and answers.
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
-  /// Returns whether the message of `slow_move_` is pending.
-  bool has_moved_message();
+  bool is_transmitting() const { return state_ == State::connected && find_attachment(); }
+  /// These are the inputs of `policy_`.
+  PendingMessages get_pending_messages(Instant now);
+  std::vector<ReceiverState> list_receiver_states(Instant now) const;
+  void apply_decision(Instant now, const FailoverDecision& decision);
   void begin_drain(Instant now, std::size_t target_index, bool is_forced);
-  void postpone_return(Instant now);
   Duration draw_jitter(Duration maximum);
 
   /// These return when they should next be called.
   Instant resume_transmission(Instant now);
   Instant check_silence(Instant now);
   Instant check_return(Instant now);
+  Instant finish_return_probe(Instant now, const PendingMessages& messages);
   Instant check_drain(Instant now);
 
   SenderContext& context_;
@@ -151,26 +139,22 @@ class SenderConnection {
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
   FailoverDetector failover_detector_;
+  FailoverPolicy policy_;
   Duration last_round_trip_time_{};
   std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;
   /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
-  /// Counts the attachments that silence has ended since the last outcome.
-  std::uint32_t silence_count_ = 0;
 
   /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
   std::optional<Attachment> return_probe_;
-  /// When to start that probe.
-  Instant return_time_;
-  /// Counts the returns in a row that have failed or have not lasted.
-  std::uint32_t return_failure_count_ = 0;
+  /// When that probe may next ask for a DelayReport.
+  Instant report_request_time_;
 
   std::size_t target_index_ = 0;
   /// When a drain is abandoned or, if it is forced, becomes a takeover.
   Instant drain_deadline_;
   bool is_drain_forced_ = false;
-  std::optional<SlowMove> slow_move_;
 };
 
 }  // namespace pullwire

@@ -7,7 +7,7 @@ constexpr std::size_t kMaxSampleCount = 256;
 
 }  // namespace
 
-void WaitMeter::add_sample(Instant now, const AttachedConnection& connection) {
+void WaitMeter::add_sample(Instant now, const AttachedConnection& connection, bool is_congested) {
   const ConnectionWindowFrame& window = connection.get_window();
   if (window.is_throttled) {
     samples_.clear();
@@ -15,7 +15,7 @@ void WaitMeter::add_sample(Instant now, const AttachedConnection& connection) {
   }
   SendQueue& queue = connection.get_queue();
   // A message that was admitted after its sample, or revoked, is up to the sender again.
-  if (!samples_.empty() && !queue.is_acked(get_waiting_sequence()) &&
+  if (!samples_.empty() && !is_congested && !queue.is_acked(get_waiting_sequence()) &&
       (window.is_open || window.admitted_sequence > get_waiting_sequence())) {
     samples_.clear();
   }
@@ -25,7 +25,8 @@ void WaitMeter::add_sample(Instant now, const AttachedConnection& connection) {
              queue.find_pending_message({end, queue.get_stored_sequence()})) {
     const bool is_refused = !window.is_open && window.admitted_sequence <= message->sequence;
     // Only the first message waits for the receiver's memory; the others wait for that one.
-    if (!queue.is_acked(message->sequence) && !(is_refused && samples_.empty() && end == begin)) {
+    if (!is_congested && !queue.is_acked(message->sequence) &&
+        !(is_refused && samples_.empty() && end == begin)) {
       break;
     }
     end = message->sequence + 1;

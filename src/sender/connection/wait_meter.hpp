@@ -5,23 +5,22 @@
 
 namespace pullwire {
 
-/// An idle member has not shown that it is fast, and all may wait for their common store.
-inline constexpr Duration kMinWaitForIdleMember = 5s;
-
-/// A wait begins when the receiver has all of a message, or refuses to admit it, so a backlog at
-/// the sender does not count. It ends with any outcome of that message or a later one, so neither
-/// does one unordered message that others overtake.
+/// A wait begins when the receiver has all of a message, refuses to admit it, or limits it by its
+/// own link, so a backlog behind an uplink does not count. It ends with any outcome of that message
+/// or a later one, so neither does one unordered message that others overtake.
 class WaitMeter {
  public:
-  /// The resolution of the wait is the interval of these calls.
-  void add_sample(Instant now, const AttachedConnection& connection);
+  /// The resolution of the wait is the interval of these calls. `is_congested` is the session's.
+  void add_sample(Instant now, const AttachedConnection& connection, bool is_congested);
   void record_outcome(Instant now, std::uint64_t end_sequence);
 
   Duration get_wait(Instant now) const {
     return samples_.empty() ? Duration() : now - samples_.front().time;
   }
-  /// Returns the message that has waited so long. Requires a wait.
-  std::uint64_t get_waiting_sequence() const { return samples_.front().end_sequence - 1; }
+  /// Returns the message that has waited so long, or else the first one without an outcome.
+  std::uint64_t get_waiting_sequence() const {
+    return samples_.empty() ? outcome_end_ : samples_.front().end_sequence - 1;
+  }
   /// Returns when the latest outcome came, or Instant::min().
   Instant get_outcome_time() const { return outcome_time_; }
 

@@ -18,11 +18,20 @@ class SenderSession {
   const PeerIdentity& get_peer_identity() const { return *peer_.identity; }
   bool is_exhausted() const { return peer_.protector->is_exhausted(); }
   Duration get_control_interval() const { return state_.window.control_interval; }
+  const DelayReport& get_delays() const { return state_.window.delays; }
+  /// Returns whether the receiver's link, and not an uplink, limits the latest grant.
+  bool is_congested() const { return state_.window.is_congested; }
   Duration get_round_trip_time() const { return state_.paths.get_round_trip_time(); }
   /// Includes the delay that an overloaded receiver has announced.
   Duration get_ack_delay() const { return state_.get_ack_delay(); }
   Instant get_start_time() const { return start_time_; }
   ConnectionSet& get_connections() { return state_.connections; }
+  /// Returns false once every path has timed out since its last ack.
+  bool is_answering() const {
+    return std::ranges::any_of(state_.paths, [](const auto& path) {
+      return !path->is_retired() && path->get_timeout_count() == 0;
+    });
+  }
   /// Returns since when no path has answered its probes, or kNever.
   Instant get_silence_start() const;
   /// Returns whether data waited for an uplink or credit at the end of the last poll.
@@ -42,6 +51,8 @@ class SenderSession {
                       bool is_retained);
   /// Until the next valid packet, the paths are probed as those of an idle session.
   void handle_reset_hint() { control_.set_presumed_reset(true); }
+  /// Asks for one answer.
+  void request_window() { writer_.request_status(); }
   /// Asks for an answer on every path.
   void probe_paths() { control_.request_probes(); }
   const PathSet& get_paths() const { return state_.paths; }

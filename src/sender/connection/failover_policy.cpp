@@ -1,0 +1,194 @@
+#include "sender/connection/failover_policy.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+/// On a short path, a receiver that merely waits for a CPU is silent for many round trips.
+constexpr Duration kMinSuspicionTime = 80ms;
+constexpr Duration kMaxSuspicionTime = 3s;
+constexpr int kPauseFactor = 4;
+constexpr std::uint32_t kMaxSilenceExponent = 4;
+
+/// A connection moves after a lasting wait of this length plus a jitter, if the wait at another
+/// receiver is `kSlowWaitFactor` times shorter.
+constexpr Duration kMinSlowWait = 100ms;
+constexpr Duration kSlowWaitJitter = 50ms;
+constexpr int kSlowWaitFactor = 4;
+/// An idle receiver has not shown that it is fast, and all may wait for their common store.
+constexpr Duration kMinWaitForIdleReceiver = 5s;
+/// A report that favours a move counts for this long, or for a part of the wait if that is longer.
+constexpr Duration kMinReportLifetime = 250ms;
+/// Each repeated move doubles the wait that the next one needs, for this long.
+constexpr Duration kMoveBackoffTime = 30s;
+constexpr std::uint32_t kMaxMoveExponent = 3;
+/// A message that has caused a move may cause the next after this time, which doubles with each.
+constexpr Duration kRepeatedMoveDelay = 45s;
+
+constexpr Duration kReturnBackoff = 1s;
+constexpr std::uint32_t kMaxReturnExponent = 5;
+/// A primary without load cannot show that it is fast again, so a return to a slow one starts at
+/// this backoff.
+constexpr std::uint32_t kSlowReturnExponent = 3;
+
+/// Returns the wait that `receiver` has recently imposed, on this sender or on others.
+Duration get_peak_wait(const ReceiverState& receiver) {
+  return std::max(receiver.delays.peak_wait, receiver.connection_wait);
+}
+
+}  // namespace
+
+FailoverPolicy::FailoverPolicy(RandomSource& random, std::uint64_t connection_hash)
+    : random_(random),
+      min_slow_wait_(kMinSlowWait + Duration(connection_hash % kSlowWaitJitter.count())) {}
+
+Duration FailoverPolicy::get_suspicion_time(Duration recurring_pause) {
+  return std::clamp(kPauseFactor * recurring_pause, kMinSuspicionTime, kMaxSuspicionTime);
+}
+
+Duration FailoverPolicy::get_max_silence(Duration recurring_pause, bool is_confirmed) const {
+  // A move discards incomplete messages, so on a path with frequent outages a large one would start
+  // again for ever.
+  const std::uint32_t exponent = std::min(std::max(silence_count_, 1U) - 1, kMaxSilenceExponent);
+  return std::max(get_suspicion_time(recurring_pause),
+                  is_confirmed && exponent == 0 ? Duration() : kFailoverSilence * (1U << exponent));
+}
+
+std::uint32_t FailoverPolicy::count_repeated_moves(Instant now) const {
+  const Duration remaining = std::max(move_backoff_end_time_, now) - now;
+  return static_cast<std::uint32_t>((remaining + kMoveBackoffTime - 1ns) / kMoveBackoffTime);
+}
+
+Duration FailoverPolicy::get_lasting_wait(Instant now, const PendingMessages& messages,
+                                          const DelayReport& delays) const {
+  if (!messages.is_waiting) {
+    return {};
+  }
+  const std::uint32_t factor = 1U << count_repeated_moves(now);
+  // A pause of the receiver's host delays every message, and then ends.
+  const Duration period =
+      std::max(kLastingWaitPeriod * factor, get_suspicion_time(delays.recurring_pause));
+  const Duration wait = std::max(messages.wait - period, delays.lasting_wait);
+  return wait >= std::max(min_slow_wait_ * factor, delays.recurring_pause) ? wait : Duration();
+}
+
+bool FailoverPolicy::is_receiver_slow(Instant now, const PendingMessages& messages,
+                                      const DelayReport& delays) const {
+  return get_lasting_wait(now, messages, delays) != Duration();
+}
+
+bool FailoverPolicy::may_move_message(Instant now, const PendingMessages& messages,
+                                      std::size_t index) const {
+  // A message that is slow everywhere cannot be told from one whose next receiver hangs too. The
+  // doubling delay lets the first finish, and the second leave. A message that hangs every
+  // application must not reach a third one.
+  return !messages.has_moved_message ||
+         (now >= slow_move_->time + slow_move_->delay &&
+          std::ranges::count(slow_move_->receiver_indexes, index) != 0);
+}
+
+FailoverPolicy::Offer FailoverPolicy::compare_offer(Instant now, const PendingMessages& messages,
+                                                    std::span<const ReceiverState> receivers,
+                                                    std::size_t index) const {
+  const ReceiverState& target = receivers[index];
+  const Duration lasting_wait =
+      get_lasting_wait(now, messages, receivers[messages.receiver_index].delays);
+  if (lasting_wait == Duration() || index == messages.receiver_index || !target.is_answering ||
+      !target.has_working_store || !may_move_message(now, messages, index)) {
+    return Offer::no_shorter_wait;
+  }
+  if (target.report_time < now - kMinPeakHoldTime) {
+    return Offer::unknown;
+  }
+  // A backlog or a large message would wait for the link of any receiver.
+  const double transfer_seconds = static_cast<double>(messages.transfer_size) /
+                                  std::max(static_cast<double>(target.delays.link_rate), 1.0);
+  if (kSlowWaitFactor * (to_seconds(get_peak_wait(target)) + transfer_seconds) >
+      to_seconds(lasting_wait)) {
+    return Offer::no_shorter_wait;
+  }
+  const Duration wait = std::max(messages.wait, lasting_wait + kLastingWaitPeriod);
+  const Duration report_age = now - target.report_time;
+  if (report_age > std::max(kMinReportLifetime, wait / kSlowWaitFactor)) {
+    return Offer::unknown;
+  }
+  return target.delays.idle_time + report_age <= wait / 2 || wait >= kMinWaitForIdleReceiver
+             ? Offer::shorter_wait
+             : Offer::no_shorter_wait;
+}
+
+FailoverDecision FailoverPolicy::decide_move(Instant now, const PendingMessages& messages,
+                                             std::span<const ReceiverState> receivers) const {
+  FailoverDecision decision;
+  for (std::size_t index = 0; index < receivers.size(); ++index) {
+    const Offer offer = compare_offer(now, messages, receivers, index);
+    if (offer == Offer::shorter_wait) {
+      return {FailoverDecision::Action::move, {index}};
+    }
+    if (offer == Offer::unknown) {
+      decision.action = FailoverDecision::Action::request_reports;
+      decision.receiver_indexes.push_back(index);
+    }
+  }
+  return decision;
+}
+
+void FailoverPolicy::record_move(Instant now, const PendingMessages& messages,
+                                 std::size_t target_index, std::uint64_t sequence) {
+  SlowMove move{sequence, {messages.receiver_index, target_index}, now, kRepeatedMoveDelay};
+  if (messages.has_moved_message) {
+    move.receiver_indexes = slow_move_->receiver_indexes;
+    move.delay = 2 * slow_move_->delay;
+  }
+  slow_move_ = move;
+  if (messages.receiver_index != 0) {
+    move_backoff_end_time_ =
+        now + kMoveBackoffTime * std::min(count_repeated_moves(now) + 1, kMaxMoveExponent);
+  }
+}
+
+Instant FailoverPolicy::update_return_time(Instant now, const PendingMessages& messages) {
+  // A hung member may have all connections of the group, and the sender no session to any other.
+  const bool is_stalled = messages.wait >= kMinWaitForIdleReceiver;
+  if (is_stalled && may_move_message(now, messages, 0)) {
+    return_time_ = std::min(return_time_, now + kReturnBackoff);
+  } else if (!is_stalled && messages.has_moved_message) {
+    return std::max(return_time_, now + kReturnBackoff);
+  }
+  return return_time_;
+}
+
+FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessages& messages,
+                                               std::span<const ReceiverState> receivers) const {
+  using Action = FailoverDecision::Action;
+  const ReceiverState& primary = receivers[0];
+  if (primary.report_time < now - kMinReportLifetime) {
+    return {Action::request_reports, {0}};
+  }
+  // A return would undo the move that the pending message has caused.
+  if (messages.has_moved_message && messages.wait < kMinWaitForIdleReceiver) {
+    return {};
+  }
+  if (compare_offer(now, messages, receivers, 0) == Offer::shorter_wait) {
+    return {Action::move, {0}};
+  }
+  const Duration max_wait =
+      std::max(kMinSlowWait, get_peak_wait(receivers[messages.receiver_index]));
+  return primary.has_working_store && get_peak_wait(primary) <= max_wait
+             ? FailoverDecision{Action::drain, {0}}
+             : FailoverDecision();
+}
+
+void FailoverPolicy::postpone_return(Instant now) {
+  const Duration backoff =
+      kReturnBackoff * (1U << std::min(return_failure_count_, kMaxReturnExponent));
+  return_time_ = now + backoff + from_seconds(to_seconds(backoff) * random_.draw_fraction());
+}
+
+void FailoverPolicy::raise_return_backoff(bool has_left_slow_receiver) {
+  return_failure_count_ =
+      std::max(return_failure_count_ + 1, has_left_slow_receiver ? kSlowReturnExponent : 0);
+}
+
+}  // namespace pullwire
