@@ -1,0 +1,15 @@
+// Calls of the application's callbacks, which may throw.
+#pragma once
+
+#include "pullwire/consumer.hpp"
+
+namespace pullwire::sql {
+
+/// Runs the application's callback `name`, and returns an exception as an error.
+Status call_application(const std::string& name, const std::function<Status()>& callback);
+/// Runs the application's callback `name`, and logs an exception.
+void call_handler(const ConsumerOptions& options, const std::string& name,
+                  const std::function<void()>& handler);
+void log_warning(const ConsumerOptions& options, std::string text);
+
+}  // namespace pullwire::sql
