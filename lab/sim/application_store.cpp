@@ -3,6 +3,43 @@
 #include <fmt/core.h>
 
 namespace pullwire::sim {
+namespace {
+
+std::vector<Receipt> extend_receipts(std::span<const Receipt> receipts) {
+  const auto is_plain = [](const Receipt& receipt) {
+    return receipt.verdict == Verdict::consumed && receipt.reply.empty();
+  };
+  std::vector<Receipt> extended;
+  for (Receipt receipt : receipts) {
+    if (!extended.empty() && is_plain(extended.back()) && is_plain(receipt) &&
+        extended.back().ownership == receipt.ownership &&
+        extended.back().stream_id == receipt.stream_id &&
+        extended.back().sequences.end == receipt.sequences.begin) {
+      receipt.sequences.begin = extended.back().sequences.begin;
+      extended.pop_back();
+    }
+    extended.push_back(std::move(receipt));
+  }
+  return extended;
+}
+
+/// The effect is a row beside the receipts, so that a backup has both or neither.
+Status apply_message(ReceiptTransaction& transaction, const Receipt& receipt) {
+  // A move to a new stream keeps the sequence, the tag and the second half of the stream's id, so
+  // the second key finds a message that takes effect under two ids.
+  const std::string stream_id = to_string(receipt.stream_id);
+  for (const std::string& key :
+       {fmt::format("effect {}:{}", stream_id, receipt.sequences.begin),
+        fmt::format("effect of tag {} at {}:{}", receipt.tag.value_or(0),
+                    stream_id.substr(stream_id.size() / 2), receipt.sequences.begin)}) {
+    if (!transaction.write_rows({{key, 1, "applied"}})) {
+      return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+    }
+  }
+  return {};
+}
+
+}  // namespace
 
 ApplicationStore::ApplicationStore(const SeededSource& random)
     : ApplicationStore(random, std::make_shared<MemoryReceiptStore>(
@@ -28,23 +65,23 @@ Result<std::unique_ptr<ReceiptTransaction>> ApplicationStore::begin_transaction(
   return begin_with_fault(kind, fault);
 }
 
-Result<ClaimResult> ApplicationStore::commit_transaction(const Receipt& receipt) {
+Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt> receipts,
+                                                         bool extends_receipts) {
+  const std::vector<Receipt> claimed =
+      extends_receipts ? extend_receipts(receipts) : std::vector(receipts.begin(), receipts.end());
   const auto transaction = begin_transaction(TransactionKind::write);
-  const auto claims =
-      transaction ? claim_receipts(**transaction, {&receipt, 1}) : transaction.error();
-  if (!claims || claims->front() != ClaimResult::granted) {
-    return claims ? Result(claims->front()) : claims.error();
+  const auto claims = transaction ? claim_receipts(**transaction, claimed) : transaction.error();
+  if (!claims) {
+    return claims.error();
   }
-  // The effect is a row beside the receipts, so that a backup has both or neither.
-  // A move to a new stream keeps the sequence, the tag and the second half of the stream's id, so
-  // the second key finds a message that takes effect under two ids.
-  const std::string stream_id = to_string(receipt.stream_id);
-  for (const std::string& key :
-       {fmt::format("effect {}:{}", stream_id, receipt.sequences.begin),
-        fmt::format("effect of tag {} at {}:{}", receipt.tag.value_or(0),
-                    stream_id.substr(stream_id.size() / 2), receipt.sequences.begin)}) {
-    if (!(*transaction)->write_rows({{key, 1, "applied"}})) {
-      return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+  for (const ClaimResult claim : *claims) {
+    if (claim != ClaimResult::granted) {
+      return claim;
+    }
+  }
+  for (const Receipt& receipt : receipts) {
+    if (const Status applied = apply_message(**transaction, receipt); !applied) {
+      return applied.error();
     }
   }
   const Status status = (*transaction)->commit();

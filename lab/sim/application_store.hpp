@@ -22,9 +22,15 @@ class ApplicationStore final : public ObservedStore {
 
   Result<std::unique_ptr<ReceiptTransaction>> begin_transaction(TransactionKind kind) override;
 
-  /// The application's transaction, which claims `receipt` and applies its message.
-  /// Fails with `invalid_argument` if the claim is granted although the database has that effect.
-  Result<ClaimResult> commit_transaction(const Receipt& receipt);
+  /// The application's transaction, which claims `receipts`, each of one message, and applies their
+  /// messages. It rolls back at the first claim that is not granted, and returns that result. With
+  /// `extends_receipts`, one receipt covers each run of consumed messages without replies.
+  /// Fails with `invalid_argument` if a claim is granted although the database has that effect.
+  Result<ClaimResult> commit_transaction(std::span<const Receipt> receipts,
+                                         bool extends_receipts = false);
+  Result<ClaimResult> commit_transaction(const Receipt& receipt) {
+    return commit_transaction({&receipt, 1});
+  }
 
   bool is_shared() const override { return is_shared_; }
   /// Takes effect at a receiver's next start.

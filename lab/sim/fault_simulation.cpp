@@ -52,6 +52,13 @@ bool has_reverts(std::uint64_t seed) {
   return seed >= kFirstRevertSeed || (seed % 1000 >= 720 && seed % 1000 < 800);
 }
 
+/// No seed that is kept as a test is in these ranges.
+bool has_batch_claims(std::uint64_t seed) {
+  const std::uint64_t index = seed % 1000;
+  return (index >= 622 && index < 677) || (index >= 760 && index < 811) ||
+         (seed >= 100'000'000 && index >= 500);
+}
+
 void schedule_load(SeededSource& random, SeededSource& feature_random, World& world,
                    ObservedSender& sender) {
   const double withdrawn_fraction = feature_random.draw_choice({0.0, 0.0, 0.0, 0.2, 0.8});
@@ -217,6 +224,10 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
   // A stream of its own keeps the faults of each seed.
   SeededSource feature_random(seed, {kRandomStream, 1});
   behavior.reply_fraction = feature_random.draw_choice({0.0, 0.0, 0.3, 1.0});
+  if (has_batch_claims(seed)) {
+    behavior.transaction_size = 16;
+    behavior.extends_receipts = seed % 4 != 0;
+  }
   if (get_world_variant(seed) == WorldVariant::reply_backlog) {
     behavior.reply_fraction = 1;
     // The application must consume the whole burst within the limit of the final budget check.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "lab/sim/host_configs.hpp"
 
 namespace pullwire::sim {
@@ -253,7 +255,10 @@ Duration ObservedReceiver::process_messages() {
     receive_batch();
   }
   while (behavior_.is_settling && !held_.empty() && held_.begin()->first <= now) {
-    settle_message(std::move(held_.extract(held_.begin()).mapped()));
+    do {
+      settle_message(std::move(held_.extract(held_.begin()).mapped()));
+    } while (!claims_.empty() && claims_.size() < behavior_.transaction_size && !held_.empty());
+    commit_claims();
   }
   return std::min(now < next_batch_time_ ? next_batch_time_ : Duration::max(),
                   behavior_.is_settling && !held_.empty() ? held_.begin()->first : Duration::max());
@@ -339,22 +344,34 @@ void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
   }
   Receipt receipt = delivery->make_receipt(verdict, code, reason);
   receipt.reply = reply;
-  if (!commit_transaction(receipt) ||
-      random_.draw_chance(behavior_.release_after_commit_probability)) {
-    release_message(std::move(delivery));
-    return;
-  }
-  PW_CHECK(delivery->settle_committed(receipt));
-  host_.settle_message(std::move(delivery));
+  claims_.emplace_back(std::move(receipt), std::move(delivery));
 }
 
-bool ObservedReceiver::commit_transaction(const Receipt& receipt) {
-  const Result<ClaimResult> claim = store_->commit_transaction(receipt);
+void ObservedReceiver::commit_claims() {
+  if (claims_.empty()) {
+    return;
+  }
+  std::ranges::stable_sort(claims_, {}, [](const auto& claim) { return claim.second->id; });
+  if (behavior_.extends_receipts) {
+    oracle_.get_reports().record_extended_receipts();
+  }
+  std::vector<Receipt> receipts;
+  std::ranges::copy(std::views::keys(claims_), std::back_inserter(receipts));
+  const Result<ClaimResult> claim =
+      store_->commit_transaction(receipts, behavior_.extends_receipts);
   if (!claim && claim.error().code != ErrorCode::storage) {
     environment_.report_violation("P3: " + claim.error().message);
   }
   fenced_count_ += claim && *claim == ClaimResult::fenced ? 1 : 0;
-  return claim && *claim == ClaimResult::granted;
+  for (auto& [receipt, delivery] : std::exchange(claims_, {})) {
+    if (!claim || *claim != ClaimResult::granted ||
+        random_.draw_chance(behavior_.release_after_commit_probability)) {
+      release_message(std::move(delivery));
+    } else {
+      PW_CHECK(delivery->settle_committed(receipt));
+      host_.settle_message(std::move(delivery));
+    }
+  }
 }
 
 void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery,

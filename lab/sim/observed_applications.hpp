@@ -109,6 +109,10 @@ struct ConsumerBehavior {
   bool is_settling = true;
   /// The share of messages, chosen by their tags, whose every `consume` gives a different reply.
   double reply_fraction = 0;
+  /// A transaction claims up to this many of the held messages, once the first of them is due.
+  std::size_t transaction_size = 1;
+  /// See ApplicationStore::commit_transaction.
+  bool extends_receipts = false;
 };
 
 class ObservedReceiver final : public ReceiverApplication {
@@ -137,9 +141,10 @@ class ObservedReceiver final : public ReceiverApplication {
   ReceiverHostConfig add_store_observer(ReceiverHostConfig config);
   std::uint32_t get_index() const { return host_.get_config().index; }
   void receive_batch();
+  /// Appends the message to `claims_` if its verdict needs a transaction.
   void settle_message(std::unique_ptr<Delivery> delivery);
-  /// Returns whether the transaction has applied the message and committed.
-  bool commit_transaction(const Receipt& receipt);
+  /// Settles `claims_` in one transaction, or releases them.
+  void commit_claims();
   void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
 
   Environment& environment_;
@@ -153,6 +158,7 @@ class ObservedReceiver final : public ReceiverApplication {
   /// By the time since t=0 at which each is settled.
   std::multimap<Duration, std::unique_ptr<Delivery>> held_;
   std::uint64_t held_bytes_ = 0;
+  std::vector<std::pair<Receipt, std::unique_ptr<Delivery>>> claims_;
   Duration next_batch_time_ = Duration::min();
   /// The end of the receive call in progress.
   std::optional<Duration> call_deadline_;

@@ -36,6 +36,8 @@ class ReportOracle {
   void record_start(std::uint32_t sender, const std::vector<Tag>& recovered_tags);
   void record_acceptance(Tag tag);
   void record_outcome(std::uint32_t sender, Tag tag, Outcome outcome);
+  /// An application extends receipts, so that the store lacks some tags.
+  void record_extended_receipts() { has_extended_receipts_ = true; }
   void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
                            bool is_recovered);
   void record_receiver_event(const Event& event);
@@ -87,9 +89,11 @@ class ReportOracle {
   /// no longer remembers. See docs/contributors/rollback.md for why it must then report.
   bool lacks_proof_of_streams(const Sender& sender, std::uint32_t aggregator) const;
   void check_unlisted_range(const Sender& sender, const Event& event);
-  void check_settled_tags(const Sender& sender, const SettledTags& settled, bool is_recovered);
+  void check_settled_tags(const Sender& sender, const SettledTags& settled, bool is_recovered,
+                          bool is_truncated);
 
   Environment& environment_;
+  bool has_extended_receipts_ = false;
   const MessageLog& log_;
   std::vector<const StoreOracle*> stores_;
   std::vector<Sender> senders_;
