@@ -203,6 +203,35 @@ TEST_F(OutboxSchedulerTest, AHeldMessageKeepsOnlyItsSegmentWhileOthersPassAtAnyD
   EXPECT_THAT(drain_outbox(), ElementsAre(100));
 }
 
+TEST_F(OutboxSchedulerTest, JournalCopiesTheFingerprintsOfOnlyTheMessagesThatAReceiverCanHave) {
+  constexpr std::uint64_t kDrainedCount = 2000;
+  constexpr std::uint64_t kLastSequence = kMaxPendingMessages + 2 * kDrainedCount;
+  while (get_ledger().get_progress().next_sequence <= kLastSequence + 1000) {
+    for (int count = 0; count < 200; ++count) {
+      require_value(submit_message(8));
+    }
+    execute_requests();
+  }
+  start_sender();
+  while (get_ledger().get_progress().completed_sequence < kDrainedCount) {
+    consume_window();
+    execute_requests();
+    take_completions();
+  }
+  const std::uint64_t first_sequence = get_ledger().get_progress().completed_sequence;
+  OutboxRead read{.connection_name = "agg0",
+                  .fingerprint_sequences = {
+                      first_sequence, first_sequence + kMaxPendingMessages - 1, kLastSequence}};
+  auto expected = require_value(store_->read_messages(read)).fingerprints;
+  ASSERT_THAT(expected, ::testing::Each(::testing::Pair(::testing::_, ::testing::Ne(0U))));
+  expected[kLastSequence] = 0;
+  lab::DiskImage image = disk_.take_snapshot();
+  std::erase_if(image, [](const auto& file) { return file.first.extension() == ".segment"; });
+  disk_.restore_snapshot(image);
+  start_sender();
+  EXPECT_EQ(require_value(store_->read_messages(read)).fingerprints, expected);
+}
+
 TEST_F(OutboxSchedulerTest, FlagsReachMessagesOutsideTheWindow) {
   store_messages(50, 3000);
   const Instant flag_time = now_;

@@ -352,8 +352,12 @@ void MessageLedger::reload_payloads(const OutboxRead& read, const OutboxReadResu
 
 void MessageLedger::handle_read(Instant now, const OutboxRead& read,
                                 const OutboxReadResult& result) {
-  for (const auto& [sequence, fingerprint] : result.fingerprints) {
-    requested_fingerprints_[sequence] = fingerprint;
+  const auto get_fingerprint = [&](std::uint64_t sequence) {
+    const auto entry = result.fingerprints.find(sequence);
+    return entry != result.fingerprints.end() ? entry->second : 0;
+  };
+  for (const std::uint64_t sequence : read.fingerprint_sequences) {
+    requested_fingerprints_[sequence] = get_fingerprint(sequence);
   }
   std::vector<StreamRange> damaged;
   auto next = result.messages.begin();
@@ -385,7 +389,7 @@ void MessageLedger::handle_read(Instant now, const OutboxRead& read,
         append_id(damaged, get_accepted_id(sequence));
       }
     }
-    load_message(now, stored);
+    load_message(now, stored, stored == nullptr && !is_cancelled ? get_fingerprint(sequence) : 0);
   }
   if (result.next_charge != 0 && result.end_sequence == queue_.get_next_sequence()) {
     backlog_.raise_original_time(
@@ -427,8 +431,10 @@ void MessageLedger::acknowledge_damage(Instant now) {
   }
 }
 
-void MessageLedger::load_message(Instant now, const StoredMessage* stored) {
-  OutgoingMessage message{.is_cancelled = true, .is_silent = true};
+void MessageLedger::load_message(Instant now, const StoredMessage* stored,
+                                 std::uint32_t lost_fingerprint) {
+  OutgoingMessage message{
+      .is_cancelled = true, .is_silent = true, .fingerprint = {lost_fingerprint}};
   if (stored != nullptr) {
     message = {
         .payload = stored->payload,

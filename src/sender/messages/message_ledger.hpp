@@ -159,8 +159,9 @@ class MessageLedger {
   /// Returns the id that `submit_message` returned, which `restart_stream` does not change.
   MessageId get_accepted_id(std::uint64_t sequence) const;
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
-  /// its payload.
-  void load_message(Instant now, const StoredMessage* stored);
+  /// its payload. `lost_fingerprint` is that of a message whose record is destroyed, if it is
+  /// known.
+  void load_message(Instant now, const StoredMessage* stored, std::uint32_t lost_fingerprint = 0);
   /// Returns what counts against the window for the next message to be read.
   SendBudget::Scope get_backlog_scope() const;
   /// Returns the first missing payload's sequence, or else the backlog's first one.

@@ -3,9 +3,9 @@
 #include <fmt/core.h>
 
 #include <ranges>
-#include <set>
 
 #include "store/log/log.hpp"
+#include "store/outbox/fingerprint_copier.hpp"
 #include "store/outbox/outbox_reader.hpp"
 #include "store/outbox/outbox_recovery.hpp"
 #include "store/outbox/withdrawal_file.hpp"
@@ -36,30 +36,31 @@ struct Addition {
   std::vector<StoredSegment> segments;
   /// The connection's `last_stored_tag` after the commit.
   std::optional<std::uint64_t> last_tag;
+  /// The segments whose `fingerprints` the commit copies to the journal.
+  std::vector<StoredSegment> copied_segments;
+  std::vector<StoredFingerprints> fingerprints;
 };
 
+/// By name, for each connection that has a record in the commit.
 using Additions = std::map<std::string, Addition>;
 
 Additions collect_additions(std::span<const OutboxRecord> records, const OutboxState& state) {
   Additions additions;
-  const auto get_addition = [&](const std::string& name) -> Addition& {
-    const auto [entry, is_new] = additions.try_emplace(name);
-    if (is_new) {
-      entry->second.last_tag = state.get_connection(name).get_last_stored_tag();
-    }
-    return entry->second;
-  };
   for (const OutboxRecord& record : records) {
+    const auto [entry, is_new] = additions.try_emplace(record.connection_name);
+    Addition& addition = entry->second;
+    if (is_new) {
+      addition.last_tag = state.get_connection(record.connection_name).get_last_stored_tag();
+    }
     if (const auto* message = std::get_if<StoredMessage>(&record.change)) {
-      Addition& addition = get_addition(record.connection_name);
       addition.messages.push_back(message);
       addition.charge += get_message_charge(message->payload.bytes.size());
       addition.last_tag =
           std::max(message->tag, message->keeps_higher_tag ? addition.last_tag.value_or(0) : 0);
     } else if (const auto* start = std::get_if<StreamStart>(&record.change)) {
-      get_addition(record.connection_name).stream = *start;
+      addition.stream = *start;
     } else if (const auto* last_tag = std::get_if<StoredLastTag>(&record.change)) {
-      get_addition(record.connection_name).last_tag = last_tag->tag;
+      addition.last_tag = last_tag->tag;
     }
   }
   return additions;
@@ -79,6 +80,9 @@ void visit_journal_records(std::span<const OutboxRecord> records, const Addition
   for (const auto& [name, addition] : additions) {
     for (const StoredSegment& segment : addition.segments) {
       handle(name, segment);
+    }
+    for (const StoredFingerprints& fingerprints : addition.fingerprints) {
+      handle(name, fingerprints);
     }
     if (!addition.messages.empty() && addition.last_tag != addition.messages.back()->tag) {
       handle(name, StoredLastTag{addition.last_tag});
@@ -146,6 +150,7 @@ class DirectoryOutbox final : public OutboxStore {
     Additions additions = collect_additions(records, state_);
     Status status = write_segments(additions);
     if (status) {
+      copy_fingerprints(records.size(), additions);
       status = commit_to_journal(records, additions);
     }
     if (!status && !may_hold_failed_commit_) {
@@ -270,15 +275,33 @@ class DirectoryOutbox final : public OutboxStore {
     return {};
   }
 
+  /// On a full disk, the copies wait for a later commit, because they must not stop the drain.
+  void copy_fingerprints(std::size_t record_count, Additions& additions) {
+    // Two copies of 4 bytes for each message, and the headers of their records.
+    constexpr std::uint64_t kSizePerMessage = 9;
+    std::uint64_t required_size = reserve_size_;
+    for (auto& [name, addition] : additions) {
+      std::vector<StoredSegment> segments = fingerprint_copiers_[name].select_segments(
+          state_.get_connection(name), addition.segments, record_count);
+      for (const StoredSegment& segment : segments) {
+        required_size += kSizePerMessage * std::min(segment.sequences.end - segment.sequences.begin,
+                                                    segment.charge / kMinMessageCharge);
+      }
+      if (!segments.empty() && reserve_space(required_size)) {
+        addition.fingerprints = read_fingerprints(log_.get_directory(), log_id_, segments);
+        addition.copied_segments = std::move(segments);
+      }
+    }
+  }
+
   FrameBody encode_changes(std::span<const OutboxRecord> records,
                            const Additions& additions) const {
     RecordEncoder encoder;
-    std::set<std::string_view> names;
-    for (const OutboxRecord& record : records) {
-      const std::string& name = record.connection_name;
-      if (names.insert(name).second && state_.connections.contains(name)) {
+    for (const std::string& name : std::views::keys(additions)) {
+      if (const auto entry = state_.connections.find(name); entry != state_.connections.end()) {
         encoder.set_connection(name);
-        state_.get_connection(name).encode_summary(encoder);
+        entry->second.encode_summary(encoder);
+        fingerprint_copiers_.at(name).restate_fingerprints(entry->second, encoder);
       }
     }
     visit_journal_records(records, additions, [&](const std::string& name, const auto& record) {
@@ -308,6 +331,10 @@ class DirectoryOutbox final : public OutboxStore {
       return status;
     }
     ++state_.commit_number;
+    for (const auto& [name, addition] : additions) {
+      fingerprint_copiers_.at(name).finish_commit(state_.get_connection(name),
+                                                  addition.copied_segments);
+    }
     visit_journal_records(records, additions, [this](const std::string& name, const auto& record) {
       state_.apply_record(name, record);
     });
@@ -377,6 +404,8 @@ class DirectoryOutbox final : public OutboxStore {
   const UniqueId log_id_ = log_.get_id();
   OutboxState state_;
   OutboxReader reader_{state_, log_.get_directory(), log_.get_id()};
+  /// By connection name.
+  std::map<std::string, FingerprintCopier> fingerprint_copiers_;
   std::uint64_t reserve_size_;
   std::uint64_t segment_charge_;
   std::uint64_t next_segment_id_;

@@ -23,6 +23,21 @@ void describe_message(const StoredMessage& message, OutboxEntry& entry) {
   }
 }
 
+/// Adds the copied fingerprints of the live messages from `first_sequence` on that `result` lacks.
+void add_lost_fingerprints(const ConnectionState& connection, std::uint64_t first_sequence,
+                           OutboxReadResult& result) {
+  const std::uint64_t end_sequence = std::min(result.end_sequence, connection.get_next_sequence());
+  auto message = result.messages.begin();
+  for (std::uint64_t sequence = connection.find_live_sequence(first_sequence);
+       sequence < end_sequence; sequence = connection.find_live_sequence(sequence + 1)) {
+    if (message != result.messages.end() && message->sequence == sequence) {
+      ++message;
+    } else {
+      result.fingerprints[sequence] = connection.get_copied_fingerprint(sequence);
+    }
+  }
+}
+
 }  // namespace
 
 Status OutboxReader::visit_messages(const std::string& connection_name, SequenceRange sequences,
@@ -117,6 +132,7 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
                                  read.skips_unreadable_blocks);
   for (const std::uint64_t sequence : read.fingerprint_sequences) {
     std::uint32_t& fingerprint = result.fingerprints[sequence];
+    fingerprint = connection.get_copied_fingerprint(sequence);
     const auto copy_fingerprint = [&](const MessageHeader& header,
                                       const SegmentReader* /*segment*/) {
       fingerprint = header.fingerprint;
@@ -138,6 +154,7 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
     result = {.messages = std::move(result.messages)};
     result.end_sequence = result.messages.back().sequence + 1;
   }
+  add_lost_fingerprints(connection, read.sequences.begin, result);
   return result;
 }
 

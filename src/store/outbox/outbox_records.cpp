@@ -36,6 +36,7 @@ enum class RecordType : std::uint8_t {
   /// `extended_segment` with its payload size and its last submit time.
   timed_segment = 25,
   clock = 26,
+  fingerprints = 27,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -116,6 +117,15 @@ StoredSegment decode_segment(RecordType type, ByteReader& body) {
   return segment;
 }
 
+StoredFingerprints decode_fingerprints(ByteReader& body) {
+  StoredFingerprints fingerprints{.first_sequence = read_sequence(body)};
+  fingerprints.values.resize(body.read_varint(body.get_remaining() / sizeof(std::uint32_t)));
+  for (std::uint32_t& value : fingerprints.values) {
+    value = body.read_fixed<std::uint32_t>();
+  }
+  return fingerprints;
+}
+
 DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& payload_offset) {
   switch (type) {
     case RecordType::stream_start:
@@ -170,6 +180,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredClock{body.read_varint(), body.read_varint(), body.read_varint()};
     case RecordType::settlement:
       return StoredSettlement{read_range(body)};
+    case RecordType::fingerprints:
+      return decode_fingerprints(body);
     default:
       body.mark_invalid();
       return {};
@@ -349,6 +361,13 @@ void RecordEncoder::add_record(const StoredSegment& segment) {
 void RecordEncoder::add_record(const StoredSettlement& settlement) {
   records_.write_fixed(RecordType::settlement);
   write_range(settlement.sequences);
+}
+
+void RecordEncoder::add_record(const StoredFingerprints& fingerprints) {
+  records_.write_fixed(RecordType::fingerprints);
+  records_.write_varint(fingerprints.first_sequence);
+  records_.write_varint(fingerprints.values.size());
+  records_.copy_bytes(std::as_bytes(std::span(fingerprints.values)));
 }
 
 std::vector<ByteSpan> RecordEncoder::get_records() const {

@@ -42,6 +42,12 @@ struct StoredSettlement {
   SequenceRange sequences;
 };
 
+/// Copies of the fingerprints of consecutive messages. A value of 0 is no copy.
+struct StoredFingerprints {
+  std::uint64_t first_sequence = 0;
+  std::vector<std::uint32_t> values;
+};
+
 /// Ends a connection in a checkpoint of format 1 or 2, which lists every pending message.
 struct LegacyPosition {
   std::uint64_t next_sequence = 0;
@@ -52,7 +58,8 @@ using DecodedRecord =
     std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
-                 LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock>;
+                 LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock,
+                 StoredFingerprints>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -85,6 +92,7 @@ class RecordEncoder {
   void add_record(const StoredClock& clock);
   void add_record(const StoredSegment& segment);
   void add_record(const StoredSettlement& settlement);
+  void add_record(const StoredFingerprints& fingerprints);
 
   /// Both refer to the encoder and to the records' payloads.
   std::vector<ByteSpan> get_records() const;

@@ -106,6 +106,16 @@ void ConnectionState::apply_record(const LegacyPosition& position) {
   last_stored_tag_ = position.last_stored_tag;
 }
 
+void ConnectionState::apply_record(const StoredFingerprints& fingerprints) {
+  std::uint64_t sequence = fingerprints.first_sequence;
+  for (const std::uint32_t value : fingerprints.values) {
+    if (value != 0 && find_live_sequence(sequence) == sequence && !residents_.contains(sequence)) {
+      fingerprint_copies_.set_value(sequence, value);
+    }
+    ++sequence;
+  }
+}
+
 void ConnectionState::adopt_segment(const StoredSegment& segment,
                                     std::span<const StreamStart> streams) {
   const std::optional<std::uint64_t> last_tag =
@@ -218,6 +228,9 @@ void ConnectionState::erase_outcome(std::uint64_t sequence) {
 void ConnectionState::release_messages(SequenceRange sequences) {
   next_sequence_ = std::max(next_sequence_, sequences.end);
   erase_residents(sequences);
+  fingerprint_copies_.erase_chunks(sequences, [this](SequenceRange chunk) {
+    return find_live_sequence(chunk.begin) < std::min(chunk.end, next_sequence_);
+  });
   for (auto entry = segments_.upper_bound(sequences.begin);
        entry != segments_.end() && entry->second.sequences.begin < sequences.end;) {
     const StoredSegment& segment = entry->second;
@@ -293,6 +306,17 @@ void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   encode_position(encoder);
 }
 
+void ConnectionState::encode_resident_fingerprints(std::uint64_t first_sequence,
+                                                   RecordEncoder& encoder) const {
+  std::vector<StoredFingerprints> records;
+  for (auto entry = residents_.lower_bound(first_sequence); entry != residents_.end(); ++entry) {
+    append_fingerprint(entry->first, entry->second.fingerprint, records);
+  }
+  for (const StoredFingerprints& record : records) {
+    encoder.add_record(record);
+  }
+}
+
 void ConnectionState::encode_state(RecordEncoder& encoder) const {
   if (receipt_store_id_) {
     encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
@@ -309,6 +333,7 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
   std::ranges::for_each(std::views::values(outcomes_), add_record);
   std::ranges::for_each(std::views::values(segments_), add_record);
   std::ranges::for_each(std::views::values(residents_), add_record);
+  fingerprint_copies_.encode_records(encoder);
   encode_position(encoder);
 }
 
@@ -316,9 +341,10 @@ std::uint64_t ConnectionState::estimate_encoded_size() const {
   const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
                                      requested_.size() + expired_.size() + outcomes_.size() +
                                      segments_.size() + residents_.size() + damaged_ranges_.size();
-  return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count +
-                                 kBacklogFieldsSize * (segments_.size() + residents_.size()) +
-                                 reason_bytes_ + attach_state_.size());
+  return resident_charge_ +
+         2 * (kFixedRecordsSize + kRecordSize * record_count +
+              kBacklogFieldsSize * (segments_.size() + residents_.size()) + reason_bytes_ +
+              attach_state_.size() + fingerprint_copies_.estimate_encoded_size());
 }
 
 RecoveredConnection ConnectionState::export_connection() const {

@@ -1,7 +1,7 @@
 // What an outbox's journal says. Its size follows the number of segments, not of messages.
 #pragma once
 
-#include "store/outbox/outbox_records.hpp"
+#include "store/outbox/fingerprint_copies.hpp"
 
 namespace pullwire {
 
@@ -23,6 +23,7 @@ class ConnectionState {
   void apply_record(const StoredSegment& segment);
   void apply_record(const StoredSettlement& settlement);
   void apply_record(const LegacyPosition& position);
+  void apply_record(const StoredFingerprints& fingerprints);
 
   /// Adds a segment whose record damage has destroyed, unless it overlaps another, and the
   /// `streams` of its file.
@@ -52,6 +53,10 @@ class ConnectionState {
            : expired_.contains(sequence) ? Cancellation::expired
                                          : Cancellation::none;
   }
+  /// Returns the journal's copy of a live message's fingerprint, or 0.
+  std::uint32_t get_copied_fingerprint(std::uint64_t sequence) const {
+    return find_live_sequence(sequence) == sequence ? fingerprint_copies_.get_value(sequence) : 0;
+  }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
@@ -64,10 +69,16 @@ class ConnectionState {
 
   /// Returns the first sequence that is pending or has an unacknowledged outcome.
   std::uint64_t find_unfinished_sequence() const;
+  /// Returns a sequence that has at least `live_count` live or future ones below it.
+  std::uint64_t find_live_prefix_end(std::uint64_t live_count) const {
+    return live_count + settled_.count_values() + cancelled_.count_values();
+  }
 
   /// Adds a bounded part of the state, so that the loss of earlier commits changes no id, revives
   /// no withdrawn message, and leaves it known which messages are missing.
   void encode_summary(RecordEncoder& encoder) const;
+  /// Adds the fingerprints of the residents from `first_sequence` on.
+  void encode_resident_fingerprints(std::uint64_t first_sequence, RecordEncoder& encoder) const;
   void encode_state(RecordEncoder& encoder) const;
   /// Returns an upper bound on what `encode_state` adds to a block.
   std::uint64_t estimate_encoded_size() const;
@@ -96,6 +107,8 @@ class ConnectionState {
   std::map<std::uint64_t, StoredSegment> segments_;
   std::map<std::uint64_t, StoredMessage> residents_;
   std::map<std::uint64_t, StoredOutcome> outcomes_;
+  /// Of live messages that are not resident.
+  FingerprintCopies fingerprint_copies_;
   std::vector<StreamRange> damaged_ranges_;
   std::vector<std::uint64_t> dead_segment_ids_;
   std::uint64_t segment_charge_ = 0;

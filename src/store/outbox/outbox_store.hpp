@@ -212,7 +212,7 @@ struct OutboxReadResult {
   std::uint64_t next_charge = 0;
   /// The `submit_time` of that message.
   std::uint64_t next_submit_time = 0;
-  /// For each of `fingerprint_sequences`; 0 if the outbox has none.
+  /// For each of `fingerprint_sequences`, and each lost message; 0 if the outbox has none.
   std::map<std::uint64_t, std::uint32_t> fingerprints;
 };
 
