@@ -204,7 +204,9 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
     if (origins[index] == Origin::own) {
       proven_sequences_.insert(ranges[index].sequences);
       flag_untransmitted_messages(ranges[index].sequences);
-    } else if (origins[index] == Origin::foreign || ranges[index].is_truncated) {
+    } else if (origins[index] == Origin::foreign || ranges[index].is_truncated ||
+               ranges[index].value != 0) {
+      // A message whose fingerprint is destroyed takes any verdict, which must then prove nothing.
       ambiguous.insert(ranges[index].sequences);
     }
   }
