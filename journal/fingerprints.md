@@ -81,3 +81,32 @@ The script `old_outcomes_become_unknown` required exact outcomes for the backup 
   That needs an outbox in memory or a receipt directory. Flagging it means flagging every pending message after each crash of a receiver, which was not tried. `RevertFlagTest` checks that the ids stay.
 - A row of 6d4566f has no fingerprints, but a gateway of 639a5f2 could use that receiver. Its missed outcomes are `unknown` after an upgrade (10 of 10), where 639a5f2 gave `delivered`.
   Believing such a row would also believe the discarded run of a gateway that was reverted before the upgrade.
+
+## Damage that destroys a fingerprint
+
+**The problem.** A gateway had missed its outcomes, and damage then destroyed a later segment or both copies of a later commit. The receiver's next sample after the
+intact messages was that of a destroyed message, so nothing could prove them: 23 of 280 were `unknown` on real processes. `DestroyedRecordTest` reproduced it in the simulator, with
+213 `unknown` before a destroyed segment, 165 before a commit of 500 messages, and 3 before six commits of 10. All are 0 now.
+
+**The rule.** The journal keeps a copy of each fingerprint outside the block that has its message, and no copy needs a sync of its own.
+
+- A receiver can have only the first 65,536 pending messages of a connection. The commit that brings a segment within that distance copies its fingerprints. That is the commit which writes
+  the segment, or one that syncs outcomes, and so precedes the transmission. The copies take 4 bytes for each of those messages and for one more segment, whatever the size of the backlog.
+- A commit restates the fingerprints of the resident messages that the previous commit stored, and at least those of the last 64 sequences. A sender without a backlog restates only the few that are in flight.
+
+| Option that was not built | Reason |
+| --- | --- |
+| The receiver keeps a fingerprint for each unconfirmed message. | It would survive any damage at the sender. But an extended receipt has one fingerprint for its batch, and each write of a stream row would grow with the messages in flight. |
+| The journal has the fingerprints of all segments. | An outbox of 128 GiB would hold up to 2 GiB of them in memory. |
+| Each segment has the fingerprints of its predecessor. | The loss of two adjacent segments, as after a mistaken `rm`, would bring the `unknown` back. |
+| An unsynced file beside each segment | A power loss can destroy it, and is a usual reason for a missed outcome. |
+| The journal has only each segment's last fingerprint. | The receiver's run can end anywhere inside the segment. |
+
+**A false `delivered` that this work found.** A destroyed message has no fingerprint, so it took any verdict, silently. It then counted as confirmed, and so as a proof of the earlier messages of its run. After a revert,
+an earlier message that the receiver still held got the discarded run's verdict (`VerdictOfADestroyedMessageProvesNoEarlierOne`). A range whose fingerprint the sender cannot compare is now synced as ambiguous, like a foreign one.
+
+**What stays undecidable.** Let the receiver have no sample from an intact message `m` up to the first destroyed one, and let the damage also destroy the copies of the fingerprints that it has sampled after `m`.
+In execution A, the sender stores and transmits all of these messages, and is killed. In execution B, a discarded run transmits the same messages as in A. The sender is reverted to just before `m`, stores other messages, and is killed
+before it hears from the receiver. Call A' the execution A with the messages of B's reverted run. The sender's disks after A' and B are equal, and the receiver's rows differ only in fingerprints that the sender has lost. For a suitable
+content of the destroyed messages these are equal too, since a CRC can take any value. `delivered` is true of `m` in A' and false in B, so only `unknown` is right. `MessagesAreUnknownIfTheCopiesAreDestroyedToo` runs B.
+That takes the loss of a segment and of the journal's copy, of consecutive commits with over 64 messages, or of the last commit, which nothing restates. A full disk defers a segment's copy, so that the drain goes on.

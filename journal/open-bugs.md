@@ -26,7 +26,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| `unknown` after a destroyed segment | A regression of [the fingerprints](fingerprints.md), not traced. The receiver keeps only samples of a run, and the sender has lost every fingerprint after the last sample that it can compare. 23 of 280 intact messages were `unknown` in 4 of 4 runs, and none at `639a5f2`. No fix was tried. |
 | Seeds 1000091008800 and 1000091000645 | The two failures of 10,000 revert histories at `1f4124a`. In the first, a restore removes the receipt of a delivered message, and a third revert returns to a snapshot in which it is pending; later messages are delivered, and it is not. Neither is traced. |
 | A removed member that only 0.2.0 has attached | Its connection row has no group name, so the attach reply does not list it. Untried: list such rows for any group of that outbox name, which would also open its direct connections. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
