@@ -56,27 +56,28 @@ void consume_held_messages(Deployment& deployment, Interval tags) {
 /// The parameter is whether the receiver restarts too, so that only its store has fingerprints.
 class DestroyedRecordTest : public testing::TestWithParam<bool> {
  protected:
-  /// The application consumes `consumed_count` messages after the sender's power loss. The receiver
-  /// does not get the others of `sent_count`.
-  void miss_outcomes(std::uint64_t consumed_count, std::uint64_t sent_count,
+  /// The receiver gets `received_count` of `sent_count` messages. After the sender's power loss,
+  /// the application consumes those below `consumed_end_tag_`.
+  void miss_outcomes(std::uint64_t received_count, std::uint64_t sent_count,
                      std::uint64_t batch_size) {
     const auto run_for = std::bind_front(&Deployment::run_for, &deployment_);
     run_for(1s);
     deployment_.is_holding = true;
-    send_batches(deployment_, {0, consumed_count}, batch_size, run_for);
+    send_batches(deployment_, {0, received_count}, batch_size, run_for);
     run_for(3s);
-    ASSERT_EQ(deployment_.held.size(), consumed_count);
+    ASSERT_EQ(deployment_.held.size(), received_count);
     Fabric& fabric = deployment_.environment.get_fabric();
     fabric.set_filter([](const Flow& /*flow*/) { return std::nullopt; });
-    send_batches(deployment_, {consumed_count, sent_count}, batch_size, run_for);
+    send_batches(deployment_, {received_count, sent_count}, batch_size, run_for);
     deployment_.sender.kill_process();
     deployment_.sender.get_disk().lose_power();
-    deployment_.is_holding = false;
+    consume_held_messages(deployment_, {0, consumed_end_tag_});
     run_for(1s);
     if (GetParam()) {
       deployment_.receiver.kill_process();
       ASSERT_TRUE(deployment_.receiver.start_process());
     }
+    deployment_.is_holding = false;
     fabric.set_filter({});
   }
 
@@ -101,6 +102,7 @@ class DestroyedRecordTest : public testing::TestWithParam<bool> {
   }
 
   Deployment deployment_{{.durable = true, .gateways = {{.paths = {make_path(20ms, 1000)}}}}};
+  std::uint64_t consumed_end_tag_ = UINT64_MAX;
   IntervalSet destroyed_tags_;
 };
 
@@ -118,6 +120,7 @@ TEST_P(DestroyedRecordTest, LaterSegmentsCostNoOutcome) {
 
 TEST_P(DestroyedRecordTest, LargeCommitCostsNoOutcome) {
   deployment_.payload_size = 10;
+  consumed_end_tag_ = 1100;
   miss_outcomes(1500, 2000, 500);
   destroy_and_restart(BlockKind::changes, {1499, 1500});
   expect_intact_messages_delivered();
