@@ -94,6 +94,9 @@ intact messages was that of a destroyed message, so nothing could prove them: 23
   the segment, or one that syncs outcomes, and so precedes the transmission. The copies take 4 bytes for each of those messages and for one more segment, whatever the size of the backlog.
 - A commit restates the fingerprints of the resident messages that the previous commit stored, and at least those of the last 64 sequences. A sender without a backlog restates only the few that are in flight.
 
+The restating costs less than the noise of a loaded machine. A commit of one message of 2,000 bytes and one outcome, with 20 messages in flight on tmpfs, took a median of 16.5 µs of CPU with and without it
+(five alternating runs of 100,000 commits: 15.9 to 19.8 µs with it, and 15.9 to 18.1 µs without). The copying of a segment reads its headers once, and was not timed.
+
 | Option that was not built | Reason |
 | --- | --- |
 | The receiver keeps a fingerprint for each unconfirmed message. | It would survive any damage at the sender. But an extended receipt has one fingerprint for its batch, and each write of a stream row would grow with the messages in flight. |
