@@ -28,4 +28,16 @@ times what `apply` takes, and failed its limit of 5 s of held work.
 - A queue is no longer cut because a sender's message is far back in it, since that sender gets the next turn. It is still cut for a sender
   that waits for memory.
 
+## A blocked worker
+
+The first version had a regression. The lag is measured for the whole queue, so the backlog of one blocked worker filled the admission's limit,
+a sixteenth of the budget, and the other workers got nothing (`TheBacklogOfABlockedWorkerDoesNotStopTheOthers` waited 60 s).
+
+| Option | Verdict, on paper except for the last |
+| --- | --- |
+| No limit while any worker is idle | One slow sender and two workers would pull the whole backlog again. |
+| Raise the limit while an idle worker's sender waits | Each of its messages would admit a round of the blocked worker's senders. |
+| Admit every request for an empty partition | That partition is empty for a round trip, in which its senders could fill the budget. |
+| **The same, up to twice the work ahead in each 250 ms** | Chosen. A starved worker's rate can double in each period. |
+
 **Changed behaviour.** `Consumer::close` finishes only the batches that the workers have. Before, it applied all that the receiver had pulled.

@@ -19,6 +19,9 @@ void AdmissionQueue::push_request(AccountIndex index, const MemoryRequest& reque
   remove_request(index);
   Queue& queue = queues_[request.transfer_class];
   queue.insert(std::ranges::upper_bound(queue, entry.get_order(), {}, &Entry::get_order), entry);
+  request_counts_.resize(
+      std::max<std::size_t>(request_counts_.size(), request.partition_index + 1));
+  ++request_counts_[request.partition_index];
   position.request_number = entry.number;
   position.finish_time = entry.finish_time;
 }
@@ -32,6 +35,7 @@ void AdmissionQueue::remove_request(AccountIndex index) {
     const auto found = std::ranges::lower_bound(
         queue, std::pair(positions_[index].finish_time, number), {}, &Entry::get_order);
     if (found != queue.end() && found->number == number) {
+      --request_counts_[found->request.partition_index];
       queue.erase(found);
     }
   }
@@ -102,6 +106,47 @@ AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, doubl
   return {&oldest, oldest_seconds - mean_seconds};
 }
 
+std::uint64_t AdmissionQueue::get_admitted_bytes(const Entry& entry) const {
+  return std::min(entry.request.bytes,
+                  std::max(memory_.get_budget(), entry.request.first_message_bytes));
+}
+
+void AdmissionQueue::add_admission(const Admission& admission, std::vector<Admission>& admissions) {
+  memory_.get_pools().add_bytes(admission.request.transfer_class, admission.request.bytes);
+  admissions.push_back(admission);
+  remove_request(admission.index);
+  positions_[admission.index].admission_number = last_number_;
+}
+
+void AdmissionQueue::admit_starved_requests(std::vector<Admission>& admissions) {
+  const std::uint64_t starved_mask = memory_.get_starved_partitions();
+  const auto is_starved = [&](std::size_t index) { return (starved_mask >> index & 1U) != 0; };
+  std::size_t starved_count = 0;
+  for (std::size_t index = 0; index < request_counts_.size(); ++index) {
+    starved_count += is_starved(index) ? request_counts_[index] : 0;
+  }
+  if (starved_count == 0) {
+    return;
+  }
+  std::vector<Entry> entries;
+  for (const Queue& queue : queues_) {
+    std::ranges::copy_if(queue, std::back_inserter(entries), [&](const Entry& entry) {
+      return is_starved(entry.request.partition_index);
+    });
+  }
+  std::ranges::sort(entries, {}, &Entry::number);
+  for (const Entry& entry : entries) {
+    if (!memory_.has_pool_room(entry.request)) {
+      continue;
+    }
+    const std::uint64_t bytes = get_admitted_bytes(entry);
+    if (!memory_.try_reserve_starved(bytes)) {
+      return;
+    }
+    add_admission({entry.index, {bytes, entry.request.transfer_class}}, admissions);
+  }
+}
+
 AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
                                                         std::vector<Admission>& admissions) {
   // Not before the revoked transfers have finished, so that none is revoked twice.
@@ -111,30 +156,24 @@ AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
   }
   Blockage blockage;
   while (const Entry* oldest = find_oldest_request(blockage)) {
-    // The budget may have been lowered since the request.
-    const auto get_bytes = [&](const Entry& entry) {
-      return std::min(entry.request.bytes,
-                      std::max(memory_.get_budget(), entry.request.first_message_bytes));
-    };
     // The choice scans the queues, so it is made only when an admission is likely.
-    const Choice choice = memory_.has_scheduled_room(get_bytes(*oldest))
+    const Choice choice = memory_.has_scheduled_room(get_admitted_bytes(*oldest))
                               ? choose_request(*oldest, link_rate)
                               : Choice{oldest};
-    const Admission admission{choice.entry->index,
-                              {get_bytes(*choice.entry), choice.entry->request.transfer_class}};
+    const Admission admission{
+        choice.entry->index,
+        {get_admitted_bytes(*choice.entry), choice.entry->request.transfer_class}};
     if (!memory_.try_reserve_scheduled(admission.request.bytes)) {
       blockage.is_memory_full = true;
       blockage.is_memory_exhausted = memory_.is_exhausted_for(admission.request.bytes);
       if (memory_.is_excluded_by_slow_pool(admission.request)) {
         memory_.set_slow_pool_contended(true);
       }
+      admit_starved_requests(admissions);
       return blockage;
     }
-    memory_.get_pools().add_bytes(admission.request.transfer_class, admission.request.bytes);
-    admissions.push_back(admission);
     virtual_time_ = std::max(virtual_time_, oldest->finish_time);
-    remove_request(admission.index);
-    positions_[admission.index].admission_number = last_number_;
+    add_admission(admission, admissions);
     // The bound keeps an earlier mix from deciding a later one.
     excess_seconds_ =
         std::clamp(excess_seconds_ + choice.excess_seconds, -to_seconds(kMaxFastTransferTime),

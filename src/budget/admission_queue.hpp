@@ -77,12 +77,20 @@ class AdmissionQueue {
   const Entry* find_oldest_request(Blockage& blockage) const;
   /// Returns `oldest`, or the longest transfer that may pass it.
   Choice choose_request(const Entry& oldest, double link_rate) const;
+  /// Admits, out of turn, the requests for workers that would otherwise wait behind a lagging one.
+  void admit_starved_requests(std::vector<Admission>& admissions);
+  /// Returns what to reserve for `entry`. The budget may have been lowered since the request.
+  std::uint64_t get_admitted_bytes(const Entry& entry) const;
+  /// Removes a request whose memory is reserved, and appends it to `admissions`.
+  void add_admission(const Admission& admission, std::vector<Admission>& admissions);
   double estimate_transfer_seconds(const Entry& entry, double link_rate) const;
 
   const AccountTable& accounts_;
   MemoryLedger& memory_;
   TransferClassArray<Queue> queues_;
   std::vector<Position> positions_;
+  /// The number of queued requests, by partition index.
+  std::vector<std::size_t> request_counts_;
   std::uint64_t last_number_ = 0;
   /// Counts rounds.
   double virtual_time_ = 0;

@@ -62,6 +62,14 @@ bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {
   return reserved_ < admission_limit_ && try_reserve(bytes, 0);
 }
 
+bool MemoryLedger::try_reserve_starved(std::uint64_t bytes) {
+  if (starved_allowance_ == 0 || is_exhausted_for(bytes) || !try_reserve(bytes, 0)) {
+    return false;
+  }
+  starved_allowance_ -= std::min(starved_allowance_, bytes);
+  return true;
+}
+
 void MemoryLedger::release_incomplete(std::uint64_t bytes) {
   unfetched_bytes_ -= bytes;
   reserved_ -= bytes;
@@ -135,6 +143,12 @@ void MemoryLedger::update_consumption(Instant now) {
       std::max(byte_meter_.get_recent_need(),
                std::min(budget_ / 16, queue_target_ + pools_.get_long_transfer_bytes()));
   is_lagging_ = now > empty_time_ + kLagTime && (is_lagging_ || queued_bytes_ > work_ahead / 2);
+  if (now >= allowance_renewal_time_) {
+    allowance_renewal_time_ = now + kTargetBacklog;
+    // `work_ahead` only sustains the measured rate, and that of a starved worker must be able to
+    // rise.
+    starved_allowance_ = 2 * work_ahead;
+  }
   if (has_settled_.exchange(false)) {
     settle_time_ = now;
   }

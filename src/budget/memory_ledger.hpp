@@ -66,6 +66,13 @@ class MemoryLedger {
   bool try_reserve_unscheduled(std::uint64_t bytes);
   /// For messages that are next in their session's order.
   bool try_reserve_scheduled(std::uint64_t bytes);
+  /// Returns the mask of the partitions whose workers have no messages while the admission is
+  /// limited because other workers lag. They have an allowance beyond that limit.
+  std::uint64_t get_starved_partitions() const {
+    return is_lagging_ && starved_allowance_ != 0 ? idle_partitions_.load() : 0;
+  }
+  /// For a request of such a partition. It needs one caller at a time, like `update_consumption`.
+  bool try_reserve_starved(std::uint64_t bytes);
   /// Returns the reservation of a message that was not completed.
   void release_incomplete(std::uint64_t bytes);
   /// Returns the reservation of a message that left the delivery queue.
@@ -120,6 +127,7 @@ class MemoryLedger {
   void count_fetched(std::uint64_t bytes, std::uint64_t handed_count = 0);
   /// Like `count_fetched`, but does not count in the application's rate.
   void count_dropped(std::uint64_t bytes);
+  void set_idle_partitions(std::uint64_t mask) { idle_partitions_ = mask; }
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Measures the application's rate, and sets the limit on admission from it.
   void update_consumption(Instant now);
@@ -199,6 +207,11 @@ class MemoryLedger {
   std::atomic<std::uint64_t> admission_limit_ = UINT64_MAX;
   /// Whether the delivery queue has stayed long.
   std::atomic<bool> is_lagging_ = false;
+  /// The mask of the delivery queue's empty partitions.
+  std::atomic<std::uint64_t> idle_partitions_ = 0;
+  /// What `try_reserve_starved` may still reserve, and when that is next renewed.
+  std::uint64_t starved_allowance_ = 0;
+  Instant allowance_renewal_time_;
   /// Incomplete and queued bytes.
   std::atomic<std::uint64_t> unfetched_bytes_ = 0;
   std::atomic<std::uint64_t> queued_bytes_ = 0;

@@ -175,7 +175,7 @@ TEST_F(ConsumerProgress, ASingleMessageDoesNotWaitForABatchOfEachBacklog) {
     held_count += count;
     wait_until([&] { return get_held_bytes() >= held_count * message_bytes; });
   }
-  // Nothing shows the step to the worker's queue, so each batch leaves time for it.
+  // Nothing shows the step to the receiver's queue, so each batch leaves time for it.
   ASSERT_TRUE(backend_.execute_sql(
       "ALTER TABLE ledger ADD position SERIAL, ADD delay TEXT DEFAULT pg_sleep(0.02)::text"));
   std::this_thread::sleep_for(1s);
@@ -184,6 +184,29 @@ TEST_F(ConsumerProgress, ASingleMessageDoesNotWaitForABatchOfEachBacklog) {
   EXPECT_LE(
       std::stoul(query_value("SELECT position FROM ledger WHERE sender_name = 'sender3.test'")),
       3 * kBatchSize);
+}
+
+TEST_F(ConsumerProgress, TheBacklogOfABlockedWorkerDoesNotStopTheOthers) {
+  queue_batch({.receiver = {.memory_budget = 64_MiB}, .apply = insert_messages, .worker_count = 8},
+              {1});
+  // The receiver must have noticed the lag, so that it admits a sixteenth of its budget.
+  std::this_thread::sleep_for(500ms);
+  for (std::uint64_t tag = 2; tag < 200; ++tag) {
+    send_message(connection_, tag, 60'000);
+  }
+  wait_until([&] { return consumer_->get_receiver().get_statistics().unconsumed_bytes >= 4_MiB; });
+  // Some of these have another worker.
+  std::vector<Sender> senders;
+  for (int index = 0; index < 4; ++index) {
+    const std::string name = fmt::format("sender{}.test", index);
+    senders.push_back(open_sender({.credentials = issue_credentials(name)}));
+    Connection connection = connect_sender(senders.back(), {get_private_address()});
+    send_message(connection, 1);
+  }
+  wait_until([&] { return query_value("SELECT count(*) FROM ledger") != "0"; });
+  EXPECT_TRUE(is_blocked_);
+  EXPECT_LT(consumer_->get_receiver().get_statistics().unconsumed_bytes, 8_MiB);
+  is_blocked_ = false;
 }
 
 TEST_F(ConsumerProgress, AWorkerThatCannotConnectRaisesStorageFailed) {

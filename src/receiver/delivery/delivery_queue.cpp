@@ -46,36 +46,41 @@ Event make_failing_event(const Delivery& delivery) {
 
 }  // namespace
 
-std::uint32_t DeliveryQueue::get_partition_index(const DeliverySource& source) const {
+std::uint32_t DeliveryQueue::get_partition_index(const ConnectionKey& key) const {
   if (partitions_.size() == 1) {
     return 0;
   }
   // Without the outbox's name, a sender's next start has the same partition.
   const std::hash<std::string> hash;
-  return static_cast<std::uint32_t>(
-      (hash(source.key.sender_name) * 31 + hash(source.key.connection_name)) % partitions_.size());
+  return static_cast<std::uint32_t>((hash(key.sender_name) * 31 + hash(key.connection_name)) %
+                                    partitions_.size());
 }
 
-void DeliveryQueue::update_delayed_bytes() {
+void DeliveryQueue::publish_state() {
   std::uint64_t bytes = 0;
-  for (const Partition& partition : partitions_) {
-    bytes += partition.retries.get_bytes();
+  std::uint64_t idle_partitions = 0;
+  for (std::size_t index = 0; index < partitions_.size(); ++index) {
+    bytes += partitions_[index].retries.get_bytes();
+    idle_partitions |= std::uint64_t{partitions_[index].ready.empty() ? 1U : 0U} << index;
   }
-  // Every shard reads it, so an unchanged value must not invalidate its cache line.
+  // Every shard reads these, so an unchanged value must not invalidate its cache line.
   if (delayed_bytes_ != bytes) {
     delayed_bytes_ = bytes;
+  }
+  if (partitions_.size() > 1 &&
+      std::exchange(idle_partitions_, idle_partitions) != idle_partitions) {
+    memory_.set_idle_partitions(idle_partitions);
   }
 }
 
 void DeliveryQueue::merge_ready(Partition& partition, DeliveryList deliveries) {
-  update_delayed_bytes();
-  if (deliveries.empty()) {
-    return;
-  }
   for (const auto& delivery : deliveries) {
     memory_.count_queued(delivery->get_charge(), true);
   }
-  partition.ready.merge_deliveries(std::move(deliveries));
+  if (!deliveries.empty()) {
+    partition.ready.merge_deliveries(std::move(deliveries));
+  }
+  publish_state();
 }
 
 void DeliveryQueue::set_suspended_time(Duration suspended_time) {
@@ -169,7 +174,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     partition.used_check_round = partition.check_round;
   }
   memory_.count_fetched(bytes, handed.size() - initial_count);
-  update_delayed_bytes();
+  publish_state();
 }
 
 std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
@@ -295,7 +300,7 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
     return_released(std::move(delivery));
   } else {
     retries.delay_delivery(std::move(delivery));
-    update_delayed_bytes();
+    publish_state();
   }
 }
 
@@ -364,7 +369,7 @@ void DeliveryQueue::push_deliveries(DeliveryList& deliveries) {
     }
   }
   memory_.count_queued(bytes, false);
-  update_delayed_bytes();
+  publish_state();
   deliveries.clear();
 }
 
@@ -381,7 +386,7 @@ void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
   delivery->is_in_doubt = false;
   RetrySchedule& retries = get_partition(*delivery->source).retries;
   retries.delay_delivery(std::move(delivery));
-  update_delayed_bytes();
+  publish_state();
 }
 
 void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t ticket) {
@@ -394,7 +399,7 @@ void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t t
 
 bool DeliveryQueue::is_blocker(const DeliverySource& source, std::uint64_t ticket) const {
   const std::scoped_lock lock(mutex_);
-  return partitions_[get_partition_index(source)].retries.is_blocker(source, ticket);
+  return partitions_[get_partition_index(source.key)].retries.is_blocker(source, ticket);
 }
 
 void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& removed) {
@@ -430,6 +435,7 @@ void DeliveryQueue::take_ready(Partition& partition, const DeliveryFilter& is_se
       memory_.count_fetched(removed.emplace_back(std::move(delivery))->get_charge());
     }
   });
+  publish_state();
 }
 
 void DeliveryQueue::take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
@@ -447,7 +453,6 @@ void DeliveryQueue::take_selected(const DeliverySource& source, const DeliveryFi
 void DeliveryQueue::remove_sources(Partition& partition, const SourceSet& sources,
                                    DeliveryList& removed) {
   partition.retries.remove_deliveries(sources, removed);
-  update_delayed_bytes();
   const auto is_removed = [&](const Delivery& delivery) {
     return sources.contains(delivery.source.get());
   };
@@ -518,7 +523,7 @@ void DeliveryQueue::evict_deliveries(Instant now, const DeliveryFilter& is_selec
   for (Partition& partition : partitions_) {
     partition.retries.evict_deliveries(now, is_selected, removed);
   }
-  update_delayed_bytes();
+  publish_state();
 }
 
 }  // namespace pullwire

@@ -48,6 +48,7 @@ class DeliveryQueue {
         partitions_(traits_.partition_count) {}
 
   const ApplicationTraits& get_traits() const { return traits_; }
+  std::uint32_t get_partition_index(const ConnectionKey& key) const;
   bool is_store_shared() const { return is_store_shared_; }
   /// Call it before a second receiver of this process uses the store.
   void mark_store_shared() { is_store_shared_ = true; }
@@ -160,13 +161,12 @@ class DeliveryQueue {
     Duration check_suspended_time{};
   };
 
-  std::uint32_t get_partition_index(const DeliverySource& source) const;
-
   // These require `mutex_`.
   Partition& get_partition(const DeliverySource& source) {
-    return partitions_[get_partition_index(source)];
+    return partitions_[get_partition_index(source.key)];
   }
-  void update_delayed_bytes();
+  /// Updates `delayed_bytes_`, and tells `memory_` which partitions are idle.
+  void publish_state();
   void merge_ready(Partition& partition, DeliveryList deliveries);
   void pop_ready(Instant now, const PopRequest& request, DeliveryList& handed);
   /// Appends the messages of `partition.ready` that `is_selected` to `removed`.
@@ -191,6 +191,8 @@ class DeliveryQueue {
 
   mutable std::mutex mutex_;
   std::vector<Partition> partitions_;
+  /// The mask that `memory_` was last told.
+  std::uint64_t idle_partitions_ = 0;
   std::uint64_t last_ticket_ = 0;
   StorageHealth storage_health_;
   DeliveryList returned_;

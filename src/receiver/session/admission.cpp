@@ -257,8 +257,10 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
   const std::uint64_t turn_bytes = context_.budget_state.is_memory_open
                                        ? context_.memory.get_budget() / 16
                                        : kTurnBytes * sender_.policy.weight;
-  MemoryRequest request{.transfer_class = classify_message(waiting_sizes_.front()),
-                        .first_message_bytes = get_memory_charge(waiting_sizes_.front())};
+  MemoryRequest request{
+      .transfer_class = classify_message(waiting_sizes_.front()),
+      .first_message_bytes = get_memory_charge(waiting_sizes_.front()),
+      .partition_index = context_.queue.get_partition_index(reassembly_.get_key())};
   // A larger message counts as kTurnBytes, so a turn has one such message for each unit of weight.
   std::uint64_t used_turn_bytes = 0;
   std::uint64_t turn_cost = 0;

@@ -18,6 +18,7 @@ class Reassembly {
   Reassembly& operator=(const Reassembly&) = delete;
 
   const ConnectionRecord& get_record() const { return record_; }
+  const ConnectionKey& get_key() const { return record_.get_source().key; }
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
   std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
