@@ -120,6 +120,7 @@ class ReceiverHost final : public Host {
     CreditAudit audit;
     /// By handshake id.
     std::map<std::uint64_t, std::string> attaching_names;
+    std::uint64_t handshake_count = 0;
     /// Of the receive call in progress.
     std::optional<std::uint64_t> check_round;
     bool is_draining = false;

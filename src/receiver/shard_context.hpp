@@ -11,6 +11,7 @@
 #include "receiver/delivery/delivery_queue.hpp"
 #include "receiver/ownership/connection_record.hpp"
 #include "receiver/ownership/report_tracker.hpp"
+#include "receiver/ownership/store_availability.hpp"
 #include "receiver/receipts/fenced_verdicts.hpp"
 #include "receiver/receipts/receipt_writer.hpp"
 #include "receiver/receipts/tag_writer.hpp"
@@ -39,6 +40,7 @@ struct ShardContext {
   /// As of the latest exchange.
   BudgetState budget_state;
   bool is_draining = false;
+  StoreAvailability store_availability;
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};

@@ -20,6 +20,7 @@ inline constexpr std::uint8_t kHeadersFlag = 32;
 /// The flags of the window, connection window and connection status frames.
 inline constexpr std::uint64_t kCongestedFlag = 1;
 inline constexpr std::uint64_t kSenderRevertedFlag = 2;
+inline constexpr std::uint64_t kStoreFailingFlag = 4;
 inline constexpr std::uint64_t kOpenFlag = 1;
 inline constexpr std::uint64_t kThrottledFlag = 2;
 inline constexpr std::uint64_t kLossReportFlag = 4;

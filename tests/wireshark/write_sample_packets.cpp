@@ -118,7 +118,8 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .max_burst = 14,
                                   .unscheduled_limit = 15,
                                   .is_sender_reverted = true,
-                                  .delays = {16ms, 17ms, 18ms, 19ms, 20 * 64_KiB}});
+                                  .delays = {16ms, 17ms, 18ms, 19ms, 20 * 64_KiB},
+                                  .store = {true, 22ms, 21ms}});
   IntervalSet kept_sequences;
   kept_sequences.insert({11, 15});
   printer.print_frame(ConnectionWindowFrame{.connection_id = 2,

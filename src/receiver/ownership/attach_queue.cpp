@@ -82,7 +82,11 @@ Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest 
                  fmt::format("{} attaches of this connection wait for the receipt store",
                              kMaxAttachesPerConnection)};
   }
-  const Instant expiry = now + (request.has_alternatives ? kFailoverTimeout : kAttachTimeout);
+  // An attach waits for the running transaction and for its own. If the store is slow, a refusal
+  // would only repeat that work at another receiver.
+  const Duration failover_timeout =
+      std::min(kFailoverTimeout + 2 * transaction_time_, kAttachTimeout);
+  const Instant expiry = now + (request.has_alternatives ? failover_timeout : kAttachTimeout);
   attaches.push_back({&sender, std::move(request), std::move(handler), expiry, now});
   ++sender.use_count;
   return {};
@@ -284,7 +288,8 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   storage_health_.begin_request(now);
   return make_store_request(
       attach_connections, std::move(operations),
-      [this](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
+      [this, now](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
+        transaction_time_ = results ? time - now : Duration();
         is_request_out_ = false;
         store_probe_time_ = results ? kNever : time + kStoreProbeInterval;
         store_status_ = results ? Status() : results.error();
@@ -372,7 +377,6 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.is_pending = true;
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
-  state.has_alternatives = request.has_alternatives;
   state.retention.handle_attach(
       now, may_have_copy && record->get_source().check_expiry.load() != kNever);
   state.check_gaps.handle_attach();

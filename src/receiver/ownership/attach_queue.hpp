@@ -79,6 +79,8 @@ class AttachQueue {
   StorageHealth storage_health_;
   /// The result of the latest request.
   Status store_status_;
+  /// The duration of the latest request, if it has succeeded.
+  Duration transaction_time_{};
   /// After a failure, when a transaction without attaches tests the store.
   Instant store_probe_time_ = kNever;
   /// The store's latest incarnation, and since when it has lasted.

@@ -59,8 +59,12 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
   start_attach(now, *opened->session, 0, request->attach_request,
                [this, send_reply, parameters](Instant time, ReceiverSession* session,
                                               const Result<AttachReply>& reply) {
-                 send_reply(reply ? std::optional(parameters) : std::nullopt, reply);
-                 if (reply) {
+                 // The session tells its sender when the store works again.
+                 const bool keeps_session =
+                     session != nullptr &&
+                     (reply || reply.error().code == ErrorCode::store_unavailable);
+                 send_reply(keeps_session ? std::optional(parameters) : std::nullopt, reply);
+                 if (keeps_session) {
                    session->start_clock(time);
                  } else if (session != nullptr) {
                    sessions_.remove_session(time, *session);

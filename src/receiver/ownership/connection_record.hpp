@@ -35,7 +35,6 @@ struct TagState {
 struct AttachState {
   UniqueId instance_id;
   std::uint64_t attach_number = 0;
-  bool has_alternatives = false;
   /// The token that the instance presented before it was given this one, and what it was told. An
   /// instance that presents that token again has lost the reply.
   struct Succession {

@@ -6,10 +6,6 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kWatchInterval = 200ms;
-constexpr std::uint32_t kMaxFailedIntervalCount = 5;
-/// A sender without alternatives may still reach another receiver, through a load balancer or a new
-/// address. It is detached only after errors, and later, as a detach can flag its messages.
-constexpr std::uint32_t kMaxErrorIntervalCount = 25;
 /// Each write compares the verdicts too, but only those before the first unsettled message.
 constexpr std::uint32_t kIntervalsPerVerdictCheck = 5;
 
@@ -57,18 +53,14 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
     return nullptr;
   }
   watch_time_ = now + kWatchInterval;
+  if (is_request_out_) {
+    context_.store_availability.record_wait(now, ++waited_interval_count_ * kWatchInterval);
+    return nullptr;
+  }
   std::vector<std::shared_ptr<ConnectionRecord>> records;
   std::vector<CheckOperation> operations;
-  const bool is_unavailable = ++failed_interval_count_ > kMaxFailedIntervalCount;
-  const bool has_error = has_failed_request_ || context_.receipt_writer.has_failed();
-  error_interval_count_ = has_error ? error_interval_count_ + 1 : 0;
   for (const auto& [key, record] : context_.records) {
-    if (is_unavailable && (record->get_attach_state().has_alternatives ||
-                           error_interval_count_ > kMaxErrorIntervalCount)) {
-      record->detach_sender(
-          now, {ErrorCode::store_unavailable, "the receiver cannot reach its receipt store"});
-    }
-    if (record->is_active() && !is_request_out_) {
+    if (record->is_active()) {
       records.push_back(record);
       operations.push_back({key, record->get_source().ownership});
       if (request_count_ % kIntervalsPerVerdictCheck == 0) {
@@ -77,22 +69,24 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
     }
   }
   if (operations.empty()) {
-    failed_interval_count_ = is_request_out_ ? failed_interval_count_ : 0;
-    if (is_request_out_ || !(storage_health_.has_failed() || context_.queue.has_failed_check())) {
+    const bool has_session = std::ranges::any_of(
+        context_.senders, [](const auto& entry) { return !entry.second.sessions.empty(); });
+    if (!has_session && !storage_health_.has_failed() && !context_.queue.has_failed_check()) {
+      context_.store_availability.clear_state();
       return nullptr;
     }
-    // Without connections, only a check of no ownership can show that the store has recovered.
+    // Without connections, only a check of no ownership can show whether the store works.
     operations.emplace_back();
   }
   is_request_out_ = true;
   ++request_count_;
+  waited_interval_count_ = 0;
   storage_health_.begin_request(now);
   return make_store_request(
       check_ownerships, std::move(operations),
       [this, now, records = std::move(records)](Instant time, const auto& /*operations*/,
                                                 const auto& results) {
         is_request_out_ = false;
-        has_failed_request_ = !results;
         storage_health_.report_result(results ? Status() : results.error(), context_.events);
         if (results) {
           context_.queue.clear_failed_check(context_.events);
@@ -100,7 +94,9 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
           watch_time_ = std::min(watch_time_, now + kWatchInterval);
         }
         if (results && !context_.receipt_writer.has_failed()) {
-          failed_interval_count_ = 0;
+          context_.store_availability.record_success(time, now);
+        } else {
+          context_.store_availability.record_failure(time);
         }
         for (std::size_t index = 0; results && index < records.size(); ++index) {
           apply_check(time, now, *records[index], (*results)[index]);

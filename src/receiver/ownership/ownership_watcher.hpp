@@ -11,7 +11,7 @@ namespace pullwire {
 struct ShardContext;
 
 /// Ends the ownerships that were lost, refutes contests while the attached sender answers, and
-/// detaches the senders that have an alternative while the store fails.
+/// keeps `ShardContext::store_availability` current.
 class OwnershipWatcher {
  public:
   explicit OwnershipWatcher(ShardContext& context) : context_(context) {}
@@ -24,11 +24,9 @@ class OwnershipWatcher {
   ShardContext& context_;
   Instant watch_time_ = Instant::min();
   bool is_request_out_ = false;
-  /// The intervals since the store last worked. Unlike a time, a pause of this process adds none.
-  std::uint32_t failed_interval_count_ = 0;
-  /// The consecutive intervals in which the latest check or write had ended with an error.
-  std::uint32_t error_interval_count_ = 0;
-  bool has_failed_request_ = false;
+  /// The intervals for which the request has been out. Unlike a time, a pause of this process adds
+  /// only one.
+  std::uint32_t waited_interval_count_ = 0;
   std::uint64_t request_count_ = 0;
   StorageHealth storage_health_;
 };

@@ -368,7 +368,8 @@ Status ReceiverSession::run_checks(Instant now) {
   }
   attaches_.remove_expired_attaches(now);
   const bool is_window_outdated =
-      connections_.check_progress(now, receive_time_, credit_.get_limit());
+      connections_.check_progress(now, receive_time_, credit_.get_limit()) ||
+      window_.store.is_failing != context_.store_availability.is_failing();
   handle_memory_release();
   // The demand of a sender that has died is never met.
   const auto credit_wait =
@@ -402,6 +403,7 @@ void ReceiverSession::fill_window(Instant now) {
   window_.echoed_timestamp = echo_.timestamp + (now - echo_.arrival_time);
   window_.output_delay = context_.socket_wait + context_.budget_state.reply_interval;
   window_.delays = context_.delay_reporter.make_report(now, context_.budget_state.link_rate);
+  window_.store = context_.store_availability.make_report(now);
   if (credit_.has_new_offer()) {
     // The budget must know the offer before a burst, also that of an idle sender.
     mark_changed();

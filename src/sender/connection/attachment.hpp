@@ -22,6 +22,12 @@ struct Attachment {
   Instant start_time;
   /// How long its handshake may stay unanswered.
   Duration response_timeout{};
+  /// Whether its creator has other receivers. The session then outlasts a refusal by the store,
+  /// since it tells when the store works again.
+  bool has_other_receivers = false;
+  /// For a diagnostic attach that should reach another host behind the same addresses. It gets a
+  /// handshake of its own, even beside a session.
+  bool needs_handshake = false;
   /// Set once the reply has been checked. Until then no outcome is applied.
   const RevertDetector* revert_detector = nullptr;
 

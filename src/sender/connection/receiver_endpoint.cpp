@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kDisconnectSilence = 15s;
 /// How long an attach may take at a receiver that answers.
 constexpr Duration kAttachTimeout = 20s;
+/// How long an attach waits at the sender while the receiver reports that its store fails.
+constexpr Duration kMaxAttachDeferral = 3s;
 /// The first resolution of a name may take this long before the lack of an address is an error.
 constexpr Duration kResolutionTimeout = 500ms;
 /// Covers the time between a connection's detach and its next attach.
@@ -37,9 +39,11 @@ ReceiverState ReceiverEndpoint::get_state(Instant now) const {
   if (!session_) {
     return {};
   }
-  ReceiverState state{.is_answering = session_->is_answering(),
-                      .delays = session_->get_delays(),
-                      .report_time = receive_time_};
+  ReceiverState state{
+      .is_answering = session_->is_answering(),
+      .has_working_store = store_monitor_.get_recovery_time() <= now - kStoreRecoverySpread,
+      .delays = session_->get_delays(),
+      .report_time = receive_time_};
   for (const Attachment* attachment : attachments_) {
     state.connection_wait = std::max(state.connection_wait, attachment->wait_meter.get_wait(now));
   }
@@ -123,8 +127,9 @@ bool ReceiverEndpoint::has_attached_connection() const {
 void ReceiverEndpoint::end_session(Instant now, const Error& error) {
   session_.reset();
   receive_time_ = Instant::min();
+  store_monitor_ = {};
   for (Attachment* attachment : std::vector(attachments_)) {
-    if (attachment->id) {
+    if (attachment->id || attachment->needs_handshake) {
       attachment->was_unanswered = error.code == ErrorCode::timeout;
       end_attachment(now, *attachment, error);
     }
@@ -181,6 +186,9 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
 }
 
 void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) {
+  if (packet.window) {
+    store_monitor_.apply_window(now, session_->get_start_time(), *packet.window);
+  }
   // Each attach has a new id, so the outcomes of an earlier one find no attachment.
   for (const OutcomesFrame& frame : packet.outcomes) {
     const auto found = std::ranges::find(attachments_, frame.connection_id, &Attachment::id);
@@ -219,7 +227,7 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
     if (const DetachFrame* detach =
             attachment.connection ? attachment.connection->find_final_detach() : nullptr) {
       const Error error = detach->error;
-      handle_refusal(now, attachment, error, error.code == ErrorCode::store_unavailable);
+      end_attachment(now, attachment, error);
     }
   }
   if (packet.close && session_) {
@@ -230,7 +238,7 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
 void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
                                     Result<AttachReply> reply) {
   if (!reply) {
-    handle_refusal(now, attachment, reply.error(), true);
+    handle_refusal(now, attachment, reply.error());
     return;
   }
   ConnectionSet& connections = session_->get_connections();
@@ -247,16 +255,37 @@ void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
   has_change_ = true;
 }
 
-void ReceiverEndpoint::handle_refusal(Instant now, Attachment& attachment, const Error& error,
-                                      bool needs_other_host) {
+void ReceiverEndpoint::handle_refusal(Instant now, Attachment& attachment, const Error& error) {
   end_attachment(now, attachment, error);
-  if (needs_other_host && !has_attached_connection()) {
+  const bool awaits_store = error.code == ErrorCode::store_unavailable &&
+                            attachment.has_other_receivers && !has_several_hosts();
+  if (!awaits_store && !has_attached_connection()) {
     close_session(now, error);
   }
 }
 
-void ReceiverEndpoint::start_handshake(Instant now) {
-  Attachment& attachment = *attachments_.front();
+Instant ReceiverEndpoint::start_attaches(Instant now) {
+  Instant deadline = kNever;
+  for (Attachment* attachment : attachments_) {
+    if (attachment->id || attachment->reply) {
+      continue;
+    }
+    const Instant deferral_end_time = attachment->start_time + kMaxAttachDeferral;
+    if (attachment->needs_handshake) {
+      if (!handshake_) {
+        start_handshake(now, *attachment);
+      }
+    } else if (store_monitor_.has_failed() && attachment->ledger != nullptr &&
+               now < deferral_end_time) {
+      deadline = std::min(deadline, deferral_end_time);
+    } else {
+      attachment->id = session_->get_connections().start_attach(attachment->make_request());
+    }
+  }
+  return deadline;
+}
+
+void ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   std::vector<Route> routes = list_routes(SIZE_MAX);
   if (routes.empty()) {
     return;
@@ -266,7 +295,8 @@ void ReceiverEndpoint::start_handshake(Instant now) {
       routes.push_back(select_transport(route, true));
     }
   }
-  attachment.id = 0;
+  // Id 0 may be in use in the session.
+  attachment.id = session_ ? std::nullopt : std::optional<ConnectionId>(0);
   handshake_ = {
       context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
                                           encode_handshake_request({attachment.make_request()})),
@@ -282,14 +312,22 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   if (attach_reply && !reply->session) {
     attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
   }
-  if (!attach_reply) {
-    if (result) {
-      handshake_->client->report_refusal();
-    }
+  if (result && !attach_reply) {
+    handshake_->client->report_refusal();
+  }
+  if (!reply || !reply->session) {
     end_attachment(now, attachment, attach_reply.error());
     return;
   }
   handshake_.reset();
+  if (session_) {
+    const Error error{ErrorCode::closed, "the diagnostic has ended"};
+    SenderSession(now, context_, std::move(*result), *reply->session)
+        .send_close(now, error, close_packets_);
+    attachment.reply = attach_reply ? std::optional(std::move(*attach_reply)) : std::nullopt;
+    end_attachment(now, attachment, error);
+    return;
+  }
   session_address_ = result->peer.route.remote;
   parameters_ = *reply->session;
   expiry_time_ = now + result->peer.valid_for;
@@ -335,9 +373,10 @@ Instant ReceiverEndpoint::check_session(Instant now) {
 
 Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
   const bool has_route = session_ || handshake_;
-  const bool has_response = session_ || (handshake_ && handshake_->client->has_response());
   Instant deadline = kNever;
   for (Attachment* attachment : attachments_) {
+    const bool has_response = (session_ && !attachment->needs_handshake) ||
+                              (handshake_ && handshake_->client->has_response());
     const Duration min_timeout = response_timeout_.get_minimum(attachment->start_time);
     const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
                              : has_route  ? std::max(attachment->response_timeout, min_timeout)
@@ -374,18 +413,14 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
   }
   Instant deadline = kNever;
   if (session_) {
-    for (Attachment* attachment : attachments_) {
-      if (!attachment->id) {
-        attachment->id = session_->get_connections().start_attach(attachment->make_request());
-      }
-    }
+    deadline = start_attaches(now);
     if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_)) {
       update_routes(now);
     }
-    deadline = session_->poll_transmit(now, output);
+    deadline = std::min(deadline, session_->poll_transmit(now, output));
     deadline = std::min(deadline, check_session(now));
   } else if (!handshake_ && !attachments_.empty()) {
-    start_handshake(now);
+    start_handshake(now, *attachments_.front());
   }
   if (handshake_) {
     deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));

@@ -5,6 +5,7 @@
 #include "sender/connection/failover_policy.hpp"
 #include "sender/connection/reset_detector.hpp"
 #include "sender/connection/response_timeout.hpp"
+#include "sender/connection/store_monitor.hpp"
 #include "sender/connection/tcp_fallback.hpp"
 #include "sender/session/black_hole_detector.hpp"
 
@@ -31,6 +32,8 @@ class ReceiverEndpoint {
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
   ReceiverState get_state(Instant now) const;
+  /// Has no report while there is no session.
+  const StoreMonitor& get_store_monitor() const { return store_monitor_; }
   /// Tells the receiver, and ends every attachment that has been requested.
   void close_session(Instant now, const Error& error);
   /// Ends the session without a further packet, since its keys may have sealed that number before.
@@ -38,6 +41,7 @@ class ReceiverEndpoint {
 
   /// `attachment` must outlive `remove_attachment`, or its own end.
   void add_attachment(Attachment& attachment);
+  bool has_attachments() const { return !attachments_.empty(); }
   /// Detaches it with `error`, unless it has ended.
   void remove_attachment(Instant now, Attachment& attachment, const Error& error);
   /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
@@ -62,15 +66,15 @@ class ReceiverEndpoint {
   bool has_tcp_uplinks() const;
   void handle_packet(Instant now, const ReceiverPacket& packet);
   void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
-  /// The receiver has refused or detached `attachment`. With `needs_other_host`, a session that
-  /// no other connection uses ends, so that a handshake can find another address.
-  void handle_refusal(Instant now, Attachment& attachment, const Error& error,
-                      bool needs_other_host);
+  /// A session that no other connection uses ends, so that a handshake can find another address.
+  void handle_refusal(Instant now, Attachment& attachment, const Error& error);
   void end_attachment(Instant now, Attachment& attachment, const Error& error);
   void end_session(Instant now, const Error& error);
   bool has_attached_connection() const;
 
-  void start_handshake(Instant now);
+  /// Sends the requests that are due in the session. Returns when it should next be called.
+  Instant start_attaches(Instant now);
+  void start_handshake(Instant now, Attachment& attachment);
   void finish_handshake(Instant now, Result<CompletedHandshake> result);
   /// These return when they should next be called.
   Instant check_session(Instant now);
@@ -85,7 +89,7 @@ class ReceiverEndpoint {
   bool has_failed_attach_ = false;
   ResponseTimeout response_timeout_;
 
-  /// At most one of the two exists.
+  /// Both exist only for `Attachment::needs_handshake`.
   std::optional<Handshake> handshake_;
   std::unique_ptr<SenderSession> session_;
   /// These describe `session_`.
@@ -95,6 +99,7 @@ class ReceiverEndpoint {
   Instant receive_time_ = Instant::min();
   Instant detach_time_;
   bool is_silent_ = false;
+  StoreMonitor store_monitor_;
   ResetDetector reset_detector_;
   BlackHoleDetector black_hole_detector_;
   std::optional<TcpFallback> tcp_fallback_;

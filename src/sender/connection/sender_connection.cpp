@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kResponseTimeout = 5s;
 constexpr Duration kReconnectJitter = 50ms;
 constexpr Duration kRefusalBackoff = 100ms;
+/// A receiver reports an outage of its store within this time of a refusal.
+constexpr Duration kStoreReportDelay = 400ms;
 constexpr std::uint32_t kMaxBackoffExponent = 5;
 constexpr std::uint32_t kMaxFencedExponent = 7;
 /// Nothing of the connection is handed over during a drain.
@@ -45,7 +47,11 @@ SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uin
       // An earlier run of this sender may have been talking to a receiver until a moment ago.
       failover_time_(now + kFailoverQuietTime),
       extension_use_time_(now),
-      policy_(context.random, hash_name(context.sender_name + get_name())) {
+      policy_(context.random, hash_name(context.sender_name + get_name())),
+      store_failover_(endpoints_, has_primary_ ? 0 : 1, context.random,
+                      [this](Instant time, std::optional<Attachment>& probe, std::size_t target) {
+                        start_attachment(time, probe, target, true);
+                      }) {
   context.is_diagnostic |= is_diagnostic_;
   if (ledger_.count_pending_messages() != 0) {
     address_move_time_ =
@@ -77,6 +83,7 @@ void SenderConnection::select_next_receiver() {
 }
 
 void SenderConnection::stop_attaching(Instant now) {
+  store_failover_.stop_search(now);
   if (attachment_) {
     detach_from_receiver(now, {ErrorCode::closed, "the sender opens the connection again"});
   }
@@ -105,12 +112,13 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
   const auto round = static_cast<std::int64_t>(failure_count_ / endpoints_.size());
   const Duration rotation_timeout = std::min(
       kResponseTimeout, std::max(kFailoverSilence, 3 * last_round_trip_time_) * (1 + round));
-  attachment = {.make_request = make_request,
-                .ledger = is_diagnostic ? nullptr : &ledger_,
-                .history = &history_,
-                .start_time = now,
-                .response_timeout =
-                    endpoints_.size() > 1 && !is_return ? rotation_timeout : kResponseTimeout};
+  attachment = {
+      .make_request = make_request,
+      .ledger = is_diagnostic ? nullptr : &ledger_,
+      .history = &history_,
+      .start_time = now,
+      .response_timeout = endpoints_.size() > 1 && !is_return ? rotation_timeout : kResponseTimeout,
+      .has_other_receivers = endpoints_.size() > 1};
   endpoints_[index]->add_attachment(*attachment);
 }
 
@@ -134,7 +142,12 @@ Instant SenderConnection::update_state(Instant now) {
   if (attachment_ && !attachment_->error && state_ == State::draining) {
     deadline = std::min(deadline, check_drain(now));
   }
+  std::optional<std::size_t> target_index;
+  if (attachment_ && !attachment_->error && !is_diagnostic_) {
+    deadline = std::min(deadline, check_store(now, target_index));
+  }
   if (attachment_ && attachment_->error) {
+    const std::size_t previous_index = receiver_index_;
     const Error error = *attachment_->error;
     if (state_ == State::attaching) {
       handle_failed_attach(now, error, attachment_->was_unanswered);
@@ -145,6 +158,14 @@ Instant SenderConnection::update_state(Instant now) {
     attachment_.reset();
     state_ = State::attaching;
     failover_detector_ = {};
+    if (target_index) {
+      receiver_index_ = *target_index;
+      attach_time_ = now;
+    }
+    if (target_index || receiver_index_ != previous_index) {
+      store_failover_.stop_search(now);
+      has_waited_for_store_ = false;
+    }
   }
   if (!attachment_ && !ledger_.is_stream_synced()) {
     return kNever;
@@ -192,6 +213,7 @@ void SenderConnection::handle_reply(Instant now) {
   const AttachReply& reply = *attachment_->reply;
   state_ = State::paused;
   failure_count_ = 0;
+  has_waited_for_store_ = false;
   // The previous receiver may still be running, and cannot learn of this one from its store.
   const bool has_other_store = ledger_.get_store_id().value_or(reply.store_id) != reply.store_id;
   if (has_other_store) {
@@ -350,6 +372,28 @@ Instant SenderConnection::check_silence(Instant now) {
   return has_failed ? failover_time : std::min(deadline, failover_time);
 }
 
+Instant SenderConnection::check_store(Instant now, std::optional<std::size_t>& target_index) {
+  const StoreFailover::Decision decision = store_failover_.update_state(now, receiver_index_);
+  target_index = decision.target_index;
+  if (target_index) {
+    const Error error{ErrorCode::store_unavailable, "the receiver cannot reach its receipt store"};
+    if (*target_index == receiver_index_) {
+      endpoints_[receiver_index_]->close_session(now, error);
+    }
+    detach_from_receiver(now, error);
+  }
+  return decision.deadline;
+}
+
+bool SenderConnection::waits_for_store(Instant now) {
+  const ReceiverEndpoint& endpoint = *endpoints_[receiver_index_];
+  // A quick refusal can precede the report.
+  const bool may_lack_report = !std::exchange(has_waited_for_store_, true) &&
+                               now < attachment_->start_time + 2 * kStoreReportDelay;
+  return endpoint.get_session() != nullptr && !is_diagnostic_ &&
+         (endpoint.get_store_monitor().has_failed() || may_lack_report);
+}
+
 void SenderConnection::handle_failed_attach(Instant now, const Error& error, bool was_unanswered) {
   report_event(EventKind::connect_failed, receiver_index_, error);
   if (error.code == ErrorCode::superseded && error.message.ends_with(kNewerAttachText)) {
@@ -359,6 +403,12 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
   } else if (error.code == ErrorCode::store_mismatch && group_store_ != nullptr) {
     group_store_->record_mismatch(endpoints_[receiver_index_]->get_receiver().name,
                                   required_store_id_);
+  }
+  if (error.code == ErrorCode::store_unavailable && waits_for_store(now)) {
+    // StoreFailover decides whether another receiver is better.
+    const bool has_report = endpoints_[receiver_index_]->get_store_monitor().has_failed();
+    attach_time_ = has_report ? now : now + kStoreReportDelay;
+    return;
   }
   const std::size_t round = failure_count_++ / endpoints_.size();
   select_next_receiver();
@@ -414,7 +464,7 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
     receiver_index_ = *index;
     return;
   }
-  if (attachment_->was_unanswered || error.code == ErrorCode::store_unavailable) {
+  if (attachment_->was_unanswered) {
     select_next_receiver();
   }
   attach_time_ = now + draw_jitter(kReconnectJitter * (1U << fenced_count_));

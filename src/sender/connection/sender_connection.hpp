@@ -3,6 +3,7 @@
 
 #include "sender/connection/failover_detector.hpp"
 #include "sender/connection/group_store.hpp"
+#include "sender/connection/store_failover.hpp"
 #include "sender/rollback/attach_history.hpp"
 
 namespace pullwire {
@@ -82,6 +83,8 @@ class SenderConnection {
   /// Returns whether the outcomes of the attachment count. Detaches if it shows a revert.
   bool verify_attachment(Instant now);
   void handle_revert(RevertedEnd end);
+  /// Returns whether an attach that the store has refused is repeated at the same receiver.
+  bool waits_for_store(Instant now);
   void handle_failed_attach(Instant now, const Error& error, bool was_unanswered);
   void handle_detach(Instant now, const Error& error);
   /// Returns the index of the first other receiver whose session is open and answers.
@@ -98,6 +101,8 @@ class SenderConnection {
   /// These return when they should next be called.
   Instant resume_transmission(Instant now);
   Instant check_silence(Instant now);
+  /// Sets `target_index` if it has ended the attachment for a move to that receiver.
+  Instant check_store(Instant now, std::optional<std::size_t>& target_index);
   Instant check_return(Instant now);
   Instant finish_return_probe(Instant now, const PendingMessages& messages);
   Instant check_drain(Instant now);
@@ -140,6 +145,9 @@ class SenderConnection {
   Instant resume_time_;
   FailoverDetector failover_detector_;
   FailoverPolicy policy_;
+  StoreFailover store_failover_;
+  /// Whether the store has refused the latest attach, and the connection has stayed nevertheless.
+  bool has_waited_for_store_ = false;
   Duration last_round_trip_time_{};
   std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;

@@ -1,0 +1,36 @@
+// Derives the state that a shard reports to its senders from its checks of a shared store.
+#pragma once
+
+#include <optional>
+
+#include "wire/store_report.hpp"
+
+namespace pullwire {
+
+class StoreAvailability {
+ public:
+  /// A check that began at `start_time` has succeeded.
+  void record_success(Instant now, Instant start_time);
+  /// The store has not worked since `start_time`.
+  void record_failure(Instant start_time);
+  /// A check has had no result for `wait_time`, which excludes the pauses of this process.
+  void record_wait(Instant now, Duration wait_time);
+  /// The checks pause, so the next one proves nothing about the time before it.
+  void clear_state() { *this = {}; }
+
+  bool is_failing() const { return is_failing_; }
+  StoreReport make_report(Instant now) const;
+
+ private:
+  /// A store that is always slow counts as working, so that it remains a target for a move.
+  Duration get_stall_time() const;
+
+  bool is_failing_ = false;
+  /// When the current state began. Empty while nothing is known.
+  std::optional<Instant> begin_time_;
+  /// The start of the latest successful check.
+  Instant success_time_;
+  Duration smoothed_check_time_{};
+};
+
+}  // namespace pullwire

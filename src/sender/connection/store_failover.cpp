@@ -1,0 +1,129 @@
+#include "sender/connection/store_failover.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Exceeds the longest outage that a receiver's checks can miss, plus the time in which a receiver
+/// notices the end of an outage.
+constexpr Duration kMinAdvantage = 500ms;
+constexpr Duration kMinPollInterval = 50ms;
+/// A single address leads to another host only through a load balancer.
+constexpr Duration kSingleAddressProbeDelay = 5s;
+constexpr Duration kProbeBackoff = 250ms;
+constexpr std::uint32_t kMaxProbeExponent = 3;
+
+}  // namespace
+
+StoreFailover::Decision StoreFailover::update_state(Instant now, std::size_t own_index) {
+  const StoreMonitor& own = endpoints_[own_index]->get_store_monitor();
+  if (!own.has_failed()) {
+    stop_search(now);
+    return {};
+  }
+  finish_probe(now, own_index);
+  if (const std::optional<std::size_t> index = find_candidate(own_index)) {
+    return is_proved_better(*index, own)
+               ? Decision{.target_index = index}
+               : Decision{.deadline = poll_reports(now, own_index, *index)};
+  }
+  if (other_host_time_) {
+    return own.get_end_time() >= *other_host_time_ + kMinAdvantage
+               ? Decision{.target_index = own_index}
+               : Decision{.deadline = poll_reports(now, own_index, own_index)};
+  }
+  return {.deadline = start_next_probe(now, own_index)};
+}
+
+void StoreFailover::stop_search(Instant now) {
+  if (probe_) {
+    endpoints_[probe_index_]->remove_attachment(now, *probe_, {ErrorCode::closed});
+    probe_.reset();
+  }
+  probe_count_ = 0;
+  probe_time_.reset();
+  other_host_time_.reset();
+}
+
+std::optional<std::size_t> StoreFailover::find_candidate(std::size_t own_index) const {
+  for (std::size_t index = first_index_; index < endpoints_.size(); ++index) {
+    const SenderSession* session = endpoints_[index]->get_session();
+    if (index != own_index && session != nullptr && session->is_answering() &&
+        !endpoints_[index]->get_store_monitor().has_failed()) {
+      return index;
+    }
+  }
+  return std::nullopt;
+}
+
+bool StoreFailover::is_proved_better(std::size_t index, const StoreMonitor& own) const {
+  const StoreMonitor& other = endpoints_[index]->get_store_monitor();
+  const Duration advantage =
+      other.get_recovery_time() > own.get_begin_time() ? kStoreRecoverySpread : kMinAdvantage;
+  // The own receiver must have failed during all of that time.
+  return other.get_working_time(own.get_begin_time()) >= advantage &&
+         own.get_end_time() >= std::max(own.get_begin_time(), other.get_begin_time()) + advantage;
+}
+
+Instant StoreFailover::poll_reports(Instant now, std::size_t own_index, std::size_t index) {
+  if (now >= poll_time_) {
+    Duration interval = kMinPollInterval;
+    for (const std::size_t polled_index : {own_index, index}) {
+      SenderSession& session = *endpoints_[polled_index]->get_session();
+      session.request_window();
+      interval =
+          std::max({interval, session.get_round_trip_time(), session.get_control_interval()});
+    }
+    poll_time_ = now + interval;
+  }
+  return poll_time_;
+}
+
+void StoreFailover::finish_probe(Instant now, std::size_t own_index) {
+  if (!probe_ || (!probe_->reply && !probe_->error)) {
+    return;
+  }
+  if (probe_->reply && probe_index_ == own_index) {
+    other_host_time_ = now;
+  }
+  endpoints_[probe_index_]->remove_attachment(now, *probe_, {ErrorCode::closed});
+  probe_.reset();
+  // Only a whole round of probes backs off, so that a bad receiver does not delay a healthy one.
+  const auto round = static_cast<std::uint32_t>(probe_count_ / endpoints_.size());
+  const bool has_single_address = endpoints_.size() == 1 && !endpoints_[0]->has_several_hosts();
+  const Duration backoff = has_single_address
+                               ? kSingleAddressProbeDelay
+                               : kProbeBackoff * (1U << std::min(round, kMaxProbeExponent)) /
+                                     static_cast<std::int64_t>(endpoints_.size());
+  probe_time_ = now + backoff + from_seconds(to_seconds(backoff) * random_.draw_fraction());
+}
+
+Instant StoreFailover::start_next_probe(Instant now, std::size_t own_index) {
+  const ReceiverEndpoint& own = *endpoints_[own_index];
+  const bool has_single_address = endpoints_.size() == 1 && !own.has_several_hosts();
+  if (!probe_time_) {
+    const double spread = 1 + random_.draw_fraction() / 4;
+    probe_time_ =
+        now + (has_single_address ? from_seconds(to_seconds(kSingleAddressProbeDelay) * spread)
+                                  : Duration());
+    probe_index_ = own_index;
+  }
+  if (probe_ || now < *probe_time_) {
+    return probe_ ? kNever : *probe_time_;
+  }
+  for (std::size_t offset = 1; offset <= endpoints_.size(); ++offset) {
+    const std::size_t index = (probe_index_ + offset) % endpoints_.size();
+    if (index == own_index ? has_single_address || own.has_several_hosts()
+                           : index >= first_index_ && !endpoints_[index]->has_attachments()) {
+      probe_index_ = index;
+      start_probe_(now, probe_, index);
+      probe_->needs_handshake = index == own_index;
+      // The time allowed grows with every round, to reach distant receivers.
+      const auto round = static_cast<std::int64_t>(probe_count_++ / endpoints_.size());
+      probe_->response_timeout = std::min(probe_->response_timeout, kFailoverSilence * (1 + round));
+      break;
+    }
+  }
+  return kNever;
+}
+
+}  // namespace pullwire
