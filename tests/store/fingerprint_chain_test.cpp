@@ -135,9 +135,28 @@ TEST(FingerprintChain, TrimsOnlyCompletedRuns) {
   }
   chain.trim_runs(0);
   EXPECT_EQ(list_proven(chain), pending);
-  chain.trim_runs(1000);
-  pending.erase({0, 1000});
-  EXPECT_EQ(list_proven(chain), pending);
+  const FingerprintChain removed = chain.trim_runs(1000);
+  // The latest 32 completed entries stay.
+  EXPECT_EQ(list_proven(removed), pending.intersect({0, 936}));
+  EXPECT_EQ(list_proven(chain), pending.intersect({936, 2000}));
+}
+
+TEST(FingerprintChain, MissingPartOfATrimmedChainHasNoProof) {
+  FingerprintChain chain;
+  for (std::uint64_t sequence = 0; sequence < 2000; sequence += 2) {
+    add_message(chain, sequence);
+  }
+  const IntervalSet settled = make_set({0, 2000});
+  const std::vector<FingerprintRange> all_ranges = list_ranges(chain, settled);
+  FingerprintChain whole = chain.trim_runs(500);
+  FingerprintChain partial = whole;
+  whole.append_chain(chain.trim_runs(1000));
+  whole.append_chain(chain);
+  EXPECT_EQ(list_ranges(whole, settled), all_ranges);
+  partial.append_chain(chain);
+  EXPECT_THAT(list_ranges(partial, settled),
+              testing::IsSupersetOf(
+                  {FingerprintRange{{435, 935}}, FingerprintRange{{935, 937}, get_value(936)}}));
 }
 
 TEST(FingerprintChain, AnEntryOfAnOlderRowProvesTheSettledMessagesBeforeIt) {

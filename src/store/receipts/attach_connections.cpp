@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "store/receipts/fingerprint_pages.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "store/receipts/legacy_receipts.hpp"
 #include "store/receipts/rollback_reports.hpp"
@@ -58,6 +59,8 @@ struct AttachRows {
   RowCache* page_cache = nullptr;
   /// For each listed stream, the trimmed verdicts of its unconfirmed sequences.
   std::vector<PagedVerdicts> trimmed_verdicts;
+  /// For each listed stream, its fingerprints with the trimmed runs of its unconfirmed sequences.
+  std::vector<FingerprintChain> fingerprints;
   /// The tags of purged streams of no known connection. Null unless `tags` is missing.
   CachedRow* migrated_tags = nullptr;
 };
@@ -124,22 +127,30 @@ void request_former_connections(RowCache& cache, const AttachOperation& operatio
   }
 }
 
-/// Requests the reply pages, and reads the verdict pages, of the unconfirmed sequences.
+/// Requests the reply pages, and reads the other pages, of the unconfirmed sequences.
 Status request_pages(ReceiptTransaction& transaction, const AttachRequest& request,
                      AttachRows& rows) {
   IntervalSet sequences;
   sequences.insert({0, request.is_diagnostic ? 0 : kMaxCounter});
   sequences = sequences.subtract(request.confirmed);
   std::size_t run_count = kMaxPagedRunCount;
-  for (const CachedStream& stream : rows.listed_streams) {
+  for (std::size_t index = 0; index < rows.listed_streams.size(); ++index) {
+    const CachedStream& stream = rows.listed_streams[index];
     Result<PagedVerdicts> verdicts = PagedVerdicts();
+    Result<FingerprintChain> fingerprints = FingerprintChain();
     if (const StreamRow* row = stream.find_row()) {
       StreamReplies(*rows.cache, stream.id, *stream.cached).request_pages(sequences);
       verdicts = read_verdict_pages(transaction, stream.id, row->receipts, sequences, run_count);
+      if (const auto unconfirmed = sequences.find_first(request.streams[index].sequences);
+          verdicts && unconfirmed) {
+        fingerprints =
+            read_fingerprint_pages(transaction, stream.id, row->fingerprints, unconfirmed->begin);
+      }
     }
-    if (!verdicts) {
-      return verdicts.error();
+    if (!verdicts || !fingerprints) {
+      return verdicts ? fingerprints.error() : verdicts.error();
     }
+    rows.fingerprints.push_back(std::move(*fingerprints));
     run_count -= std::min(run_count, verdicts->verdicts.runs.size());
     rows.trimmed_verdicts.push_back(std::move(*verdicts));
   }
@@ -838,8 +849,8 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   }
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const StreamRow& stream = *rows.listed_streams[index].find_row();
-    stream.fingerprints.append_ranges(request.streams[index].sequences, request.confirmed,
-                                      stream.receipts.list_settled(), result.fingerprints);
+    rows.fingerprints[index].append_ranges(request.streams[index].sequences, request.confirmed,
+                                           stream.receipts.list_settled(), result.fingerprints);
   }
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);

@@ -10,7 +10,7 @@ using Entry = FingerprintChain::Entry;
 
 /// Above this many entries, each new one replaces a sample.
 constexpr std::size_t kSampleCount = 16;
-/// A chain with more entries has many runs. It keeps no new samples and no completed runs.
+/// A chain with more entries has many runs. It keeps no new samples.
 constexpr std::size_t kShortChainSize = 64;
 
 bool are_different(std::uint32_t value, std::uint32_t other_value) {
@@ -67,15 +67,18 @@ void FingerprintChain::remove_densest_sample() {
   }
 }
 
-void FingerprintChain::remove_first_entries(std::size_t count) {
+FingerprintChain FingerprintChain::remove_first_entries(std::size_t count) {
   // Only whole runs are removed.
   while (count != 0 && is_continued(count - 1)) {
     --count;
   }
-  if (count != 0) {
+  FingerprintChain removed;
+  if (count != 0 && entries[count - 1].sequence >= get_trimmed_end()) {
+    removed.entries.assign(entries.begin(), get_iterator(entries, count));
     entries.erase(entries.begin(), get_iterator(entries, count - 1));
     entries.front() = {entries.front().sequence, {}, true};
   }
+  return removed;
 }
 
 bool FingerprintChain::add_messages(SequenceRange sequences, MessageFingerprint fingerprint,
@@ -141,11 +144,22 @@ void FingerprintChain::remove_message(std::uint64_t sequence, MessageFingerprint
   }
 }
 
-void FingerprintChain::trim_runs(std::uint64_t completed_sequence) {
-  if (entries.size() > kShortChainSize) {
-    remove_first_entries(
-        std::min(find_index(entries, completed_sequence), entries.size() - kShortChainSize / 2));
+FingerprintChain FingerprintChain::trim_runs(std::uint64_t end_sequence) {
+  const std::size_t count =
+      entries.size() > kShortChainSize ? find_index(entries, end_sequence) : 0;
+  return remove_first_entries(count > kShortChainSize ? count - kShortChainSize / 2 : 0);
+}
+
+void FingerprintChain::append_chain(const FingerprintChain& later) {
+  auto first = later.entries.begin();
+  if (!entries.empty() && later.get_trimmed_end() != 0) {
+    // Without this entry, the next run would also prove the messages of the missing ones.
+    if (entries.back().sequence < first->sequence) {
+      entries.push_back({first->sequence});
+    }
+    ++first;
   }
+  entries.insert(entries.end(), first, later.entries.end());
 }
 
 OutcomeRun FingerprintChain::split_run(OutcomeRun& run, std::uint64_t listed_end) const {

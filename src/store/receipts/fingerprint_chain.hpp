@@ -34,8 +34,16 @@ class FingerprintChain {
                     bool keeps_samples = true);
   /// For a message that was dropped without a verdict. It may come again from another history.
   void remove_message(std::uint64_t sequence, MessageFingerprint fingerprint);
-  /// If the chain is long, removes the runs below `completed_sequence`, oldest first.
-  void trim_runs(std::uint64_t completed_sequence);
+  /// If many entries are below `end_sequence`, removes the oldest of their runs and returns them.
+  /// No message below `end_sequence` may be added later.
+  FingerprintChain trim_runs(std::uint64_t end_sequence);
+  /// Returns one past the last sequence of the runs that were removed, or 0.
+  std::uint64_t get_trimmed_end() const {
+    return !entries.empty() && entries.front().is_linked ? entries.front().sequence + 1 : 0;
+  }
+  /// Undoes `trim_runs`. `later` must be what remained of the same chain after all entries of this
+  /// one, and possibly further ones, had been removed.
+  void append_chain(const FingerprintChain& later);
 
   /// Appends the AttachReply::fingerprints of a stream that a request lists with `listed`.
   /// `settled` are the sequences with a stored verdict. An entry that begins a run also proves the
@@ -59,7 +67,7 @@ class FingerprintChain {
   /// Returns whether the later entries of its run prove all that the entry at `index` does.
   bool is_sample(std::size_t index) const;
   void remove_densest_sample();
-  void remove_first_entries(std::size_t count);
+  FingerprintChain remove_first_entries(std::size_t count);
 };
 
 }  // namespace pullwire

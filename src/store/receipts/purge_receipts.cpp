@@ -1,4 +1,5 @@
 // An operator's purge of one sender name.
+#include "store/receipts/fingerprint_pages.hpp"
 #include "store/receipts/legacy_receipts.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
@@ -23,7 +24,6 @@ bool replace_with_tombstone(RowCache& cache, const StreamId& stream_id) {
     tombstone.add_run({range, Verdict::forgotten});
   }
   StreamReplies(cache, stream_id, cached).compact_replies(kMaxCounter);
-  row.completed_sequence = 0;
   row.fingerprints = {};
   return std::exchange(row.receipts, std::move(tombstone)).settled_end != 0;
 }
@@ -47,6 +47,7 @@ Status purge_streams(ReceiptTransaction& transaction, RowCache& cache,
   for (const StreamId& stream_id : stream_ids) {
     stream_count += replace_with_tombstone(cache, stream_id) ? 1 : 0;
     ranges.push_back(make_verdict_page_range(stream_id));
+    ranges.push_back(make_fingerprint_page_range(stream_id));
     // A damaged row does not list its reply pages.
     std::string reply_prefix = make_reply_key(stream_id, 0);
     reply_prefix.pop_back();

@@ -78,10 +78,12 @@ void visit_fields(auto& visit, Is<FormerPosition> auto& position) {
   visit(position.index, position.settled_end);
 }
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
+  // Earlier releases stored the sender's completed sequence here.
+  std::uint64_t unused_sequence = 0;
   visit(row.sender_name, row.outbox_name, row.index, row.trusted_sequence,
         row.receipts.first_sequence, row.receipts.settled_end, row.receipts.max_tag,
         row.receipts.runs, row.receipts.tags, row.replies.recent, row.replies.pages,
-        row.replies.dropped, row.receipts.withdrawn_sequence, row.completed_sequence);
+        row.replies.dropped, row.receipts.withdrawn_sequence, unused_sequence);
   std::vector<PendingMark> pending_marks;
   visit.visit_trailing(pending_marks, row.fingerprints.entries, row.former_position,
                        row.receipts.untagged_sequences, row.undecided_sequences, row.moves);
@@ -94,6 +96,9 @@ void visit_fields(auto& visit, Is<TagRow> auto& row) {
 }
 void visit_fields(auto& visit, Is<VerdictPageRow> auto& row) {
   visit(row.runs);
+}
+void visit_fields(auto& visit, Is<FingerprintPageRow> auto& row) {
+  visit(row.fingerprints.entries);
 }
 void visit_fields(auto& /*visit*/, Is<IndexRow> auto& /*row*/) {}
 void visit_fields(auto& /*visit*/, Is<std::monostate> auto& /*row*/) {}
@@ -295,6 +300,12 @@ void append_big_endian(std::string& key, std::uint64_t value) {
   }
 }
 
+std::string make_page_key(RowKind kind, const StreamId& stream_id, std::uint64_t end_sequence) {
+  std::string key = make_key(kind, stream_id);
+  append_big_endian(key, end_sequence);
+  return key;
+}
+
 /// Ends the verdict summary that release 0.2.0 appended to some stream rows. It is skipped.
 constexpr std::string_view kSummaryMarker = "verdicts";
 
@@ -302,6 +313,8 @@ RowContent make_content(std::string_view key) {
   switch (static_cast<RowKind>(key.empty() ? '\0' : key.front())) {
     case RowKind::connection:
       return ConnectionRow();
+    case RowKind::fingerprint_page:
+      return FingerprintPageRow();
     case RowKind::horizon:
       return HorizonRow();
     case RowKind::index:
@@ -350,9 +363,11 @@ std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequen
 }
 
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence) {
-  std::string key = make_key(RowKind::verdict_page, stream_id);
-  append_big_endian(key, end_sequence);
-  return key;
+  return make_page_key(RowKind::verdict_page, stream_id, end_sequence);
+}
+
+std::string make_fingerprint_key(const StreamId& stream_id, std::uint64_t end_sequence) {
+  return make_page_key(RowKind::fingerprint_page, stream_id, end_sequence);
 }
 
 std::string make_tag_key(const ConnectionKey& key) {

@@ -15,6 +15,7 @@ namespace pullwire {
 /// The first byte of a key. The values are stored and must not change.
 enum class RowKind : char {
   connection = 'c',
+  fingerprint_page = 'f',
   horizon = 'h',
   index = 'i',
   reply_page = 'p',
@@ -108,8 +109,6 @@ struct StreamRow {
   std::uint64_t trusted_sequence = kMaxCounter;
   StreamReceipts receipts;
   ReplyIndex replies;
-  /// The highest `StreamWrite::completed_sequence`.
-  std::uint64_t completed_sequence = 0;
   std::optional<FormerPosition> former_position;
   /// Of the messages that were consumed or rejected.
   FingerprintChain fingerprints;
@@ -135,6 +134,11 @@ struct VerdictPageRow {
   std::vector<OutcomeRun> runs;
 };
 
+/// Runs that were trimmed from `StreamRow::fingerprints`. Written once.
+struct FingerprintPageRow {
+  FingerprintChain fingerprints;
+};
+
 /// Has only a key, which orders a stream among the latest ones. Created when a first message is
 /// consumed or rejected, so that starts without one displace no stream.
 struct IndexRow {};
@@ -158,8 +162,9 @@ struct HorizonRow {
 };
 
 /// `std::monostate` stands for a row that does not exist.
-using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow,
-                                HorizonRow, ReplyPageRow, TagRow, VerdictPageRow>;
+using RowContent =
+    std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
+                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
@@ -174,6 +179,8 @@ std::string make_stream_key(const StreamId& stream_id);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// The keys of one stream sort by `end_sequence`.
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
+/// The keys of one stream sort by `end_sequence`.
+std::string make_fingerprint_key(const StreamId& stream_id, std::uint64_t end_sequence);
 /// All unnamed outboxes share a tag row.
 std::string make_tag_key(const ConnectionKey& key);
 /// Returns the key of the tag row that covers the stream of an index row.

@@ -3,6 +3,8 @@
 #include <array>
 #include <ranges>
 
+#include "store/receipts/fingerprint_pages.hpp"
+
 namespace pullwire {
 
 void trim_receipts(RowCache* page_cache, const StreamId& stream_id, CachedRow& cached,
@@ -11,6 +13,7 @@ void trim_receipts(RowCache* page_cache, const StreamId& stream_id, CachedRow& c
   std::vector<OutcomeRun> runs;
   cached.is_changed |= receipts.trim_rejections(synced, page_cache != nullptr ? &runs : nullptr);
   receipts.trim_tags();
+  trim_fingerprints(page_cache, stream_id, cached);
   if (page_cache == nullptr) {
     return;
   }

@@ -6,8 +6,8 @@
 
 namespace pullwire {
 
-/// Trims the rejections and the tags of a stream row. `synced` are the sequences whose outcomes the
-/// sender has synced. The pages are created in `page_cache`, unless it is null.
+/// Trims the rejections, the tags and the fingerprints of a stream row. `synced` are the sequences
+/// whose outcomes the sender has synced. The pages are created in `page_cache`, unless it is null.
 void trim_receipts(RowCache* page_cache, const StreamId& stream_id, CachedRow& cached,
                    const IntervalSet& synced);
 

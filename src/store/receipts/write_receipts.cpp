@@ -76,8 +76,6 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
   for (const auto& [sequences, fingerprint] : write.fingerprints) {
     row.fingerprints.add_messages(sequences, fingerprint);
   }
-  row.completed_sequence = std::max(row.completed_sequence, write.completed_sequence);
-  row.fingerprints.trim_runs(row.completed_sequence);
   if (!has_index_row && receipts.settled_end != 0) {
     cache->create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }
@@ -160,7 +158,6 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
   const StreamWrite write{.stream_id = receipt.stream_id,
                           .first_sequence = receipt.first_sequence,
                           .min_watermark = receipt.min_watermark,
-                          .completed_sequence = receipt.completed_sequence,
                           .entries = {{{receipt.sequences, receipt.verdict, receipt.rejection_code,
                                         receipt.rejection_reason},
                                        receipt.tag}},
