@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "store/receipts/store_requests.hpp"
+
 namespace pullwire::sim {
 namespace {
 
@@ -86,6 +88,11 @@ Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt
   }
   const Status status = (*transaction)->commit();
   return status ? Result(ClaimResult::granted) : status.error();
+}
+
+bool ApplicationStore::is_fenced(const ConnectionKey& key, const Ownership& ownership) const {
+  const CheckOperation operation{key, ownership};
+  return check_ownerships(*memory_, {&operation, 1})->front().is_fenced;
 }
 
 void ApplicationStore::promote_replica() {

@@ -31,6 +31,8 @@ class ApplicationStore final : public ObservedStore {
   Result<ClaimResult> commit_transaction(const Receipt& receipt) {
     return commit_transaction({&receipt, 1});
   }
+  /// Returns whether `ownership` has ended. No fault affects this call.
+  bool is_fenced(const ConnectionKey& key, const Ownership& ownership) const;
 
   bool is_shared() const override { return is_shared_; }
   /// Takes effect at a receiver's next start.

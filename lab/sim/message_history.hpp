@@ -49,6 +49,9 @@ struct MessageHistory {
 
   std::uint32_t handed_count = 0;
   std::uint32_t flagged_count = 0;
+  /// The hand-overs with `HandOver::is_fenced`, and those of them that were not flagged.
+  std::uint32_t fenced_count = 0;
+  std::uint32_t fenced_unflagged_count = 0;
   std::optional<Duration> first_handed_time;
   /// How many hand-overs of the world preceded its first.
   std::uint64_t first_hand_over_index = 0;

@@ -2,8 +2,6 @@
 
 #include <fmt/core.h>
 
-#include <ranges>
-
 #include "lab/sim/host_configs.hpp"
 
 namespace pullwire::sim {
@@ -281,10 +279,16 @@ void ObservedReceiver::receive_batch() {
     const DeliverySource& source = *delivery->source;
     environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
                        delivery->is_redelivered, source.ownership.epoch);
-    if (!oracle_.record_hand_over({tag, delivery->id, source.key.sender_name,
-                                   parse_aggregator_index(source.key.connection_name),
-                                   source.ownership.owner_token, delivery->is_redelivered,
-                                   begin_index})) {
+    const HandOver hand_over{tag,
+                             delivery->id,
+                             source.key.sender_name,
+                             parse_aggregator_index(source.key.connection_name),
+                             source.ownership.owner_token,
+                             delivery->is_redelivered,
+                             begin_index,
+                             oracle_.get_hand_over_count(),
+                             store_ != nullptr && store_->is_fenced(source.key, source.ownership)};
+    if (!oracle_.record_hand_over(hand_over)) {
       return;
     }
     // docs/message-options.md allows one second. No host can know of time that it has not counted.
@@ -302,7 +306,7 @@ void ObservedReceiver::receive_batch() {
     }
     held_bytes_ += delivery->payload.get_bytes().size();
     held_.emplace(now + random_.draw_duration(behavior_.hold_time.low, behavior_.hold_time.high),
-                  std::move(delivery));
+                  HeldMessage{std::move(delivery), hand_over});
     next_batch_time_ = now + std::max<Duration>(behavior_.batch_interval, 1ns);
   }
   if (held_bytes_ > host_.get_config().budget.memory_budget) {
@@ -310,7 +314,8 @@ void ObservedReceiver::receive_batch() {
   }
 }
 
-void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
+void ObservedReceiver::settle_message(HeldMessage held) {
+  std::unique_ptr<Delivery>& delivery = held.delivery;
   const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
   held_bytes_ -= delivery->payload.get_bytes().size();
   if (lab::SeededRandom(tag, {}).draw_chance(
@@ -342,30 +347,36 @@ void ObservedReceiver::settle_message(std::unique_ptr<Delivery> delivery) {
     host_.settle_message(std::move(delivery));
     return;
   }
-  Receipt receipt = delivery->make_receipt(verdict, code, reason);
-  receipt.reply = reply;
-  claims_.emplace_back(std::move(receipt), std::move(delivery));
+  held.receipt = delivery->make_receipt(verdict, code, reason);
+  held.receipt.reply = reply;
+  claims_.push_back(std::move(held));
 }
 
 void ObservedReceiver::commit_claims() {
   if (claims_.empty()) {
     return;
   }
-  std::ranges::stable_sort(claims_, {}, [](const auto& claim) { return claim.second->id; });
+  std::ranges::stable_sort(claims_, {}, [](const auto& claim) { return claim.delivery->id; });
   if (behavior_.extends_receipts) {
     oracle_.get_reports().record_extended_receipts();
   }
   std::vector<Receipt> receipts;
-  std::ranges::copy(std::views::keys(claims_), std::back_inserter(receipts));
+  std::ranges::transform(claims_, std::back_inserter(receipts), &HeldMessage::receipt);
   const Result<ClaimResult> claim =
       store_->commit_transaction(receipts, behavior_.extends_receipts);
   if (!claim && claim.error().code != ErrorCode::storage) {
     environment_.report_violation("P3: " + claim.error().message);
   }
   fenced_count_ += claim && *claim == ClaimResult::fenced ? 1 : 0;
-  for (auto& [receipt, delivery] : std::exchange(claims_, {})) {
-    if (!claim || *claim != ClaimResult::granted ||
-        random_.draw_chance(behavior_.release_after_commit_probability)) {
+  const bool is_granted = claim && *claim == ClaimResult::granted;
+  for (auto& [delivery, hand_over, receipt] : std::exchange(claims_, {})) {
+    // A commit in doubt shows only in the store.
+    if (const MessageHistory& message = oracle_.get_messages()[hand_over.tag];
+        is_granted || (!claim && message.stored_verdict == receipt.verdict &&
+                       message.stored_time == environment_.get_elapsed())) {
+      oracle_.record_commit(hand_over);
+    }
+    if (!is_granted || random_.draw_chance(behavior_.release_after_commit_probability)) {
       release_message(std::move(delivery));
     } else {
       PW_CHECK(delivery->settle_committed(receipt));

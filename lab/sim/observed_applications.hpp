@@ -138,11 +138,18 @@ class ObservedReceiver final : public ReceiverApplication {
   void observe_reply(const std::string& sender_name) override;
 
  private:
+  struct HeldMessage {
+    std::unique_ptr<Delivery> delivery;
+    HandOver hand_over;
+    /// Set in `claims_`.
+    Receipt receipt;
+  };
+
   ReceiverHostConfig add_store_observer(ReceiverHostConfig config);
   std::uint32_t get_index() const { return host_.get_config().index; }
   void receive_batch();
   /// Appends the message to `claims_` if its verdict needs a transaction.
-  void settle_message(std::unique_ptr<Delivery> delivery);
+  void settle_message(HeldMessage held);
   /// Settles `claims_` in one transaction, or releases them.
   void commit_claims();
   void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
@@ -156,9 +163,9 @@ class ObservedReceiver final : public ReceiverApplication {
   ConsumerBehavior behavior_;
   ReceiverHost host_;
   /// By the time since t=0 at which each is settled.
-  std::multimap<Duration, std::unique_ptr<Delivery>> held_;
+  std::multimap<Duration, HeldMessage> held_;
   std::uint64_t held_bytes_ = 0;
-  std::vector<std::pair<Receipt, std::unique_ptr<Delivery>>> claims_;
+  std::vector<HeldMessage> claims_;
   Duration next_batch_time_ = Duration::min();
   /// The end of the receive call in progress.
   std::optional<Duration> call_deadline_;
