@@ -30,6 +30,22 @@ A new unnamed outbox asks for the connections of all unnamed ones, since it may 
 
 Each name that a group has ever had keeps one idle connection, and a sender has at most 256 at one receiver. A connection's row gains the group's name.
 
+## Rows of release 0.2.0
+
+That release stored no group name, so a reply did not list its rows. An outbox that was wiped before its first start after the upgrade then got no `outbox_behind` for a removed member.
+Nothing in such a store tells a group's connection from a direct one, or from another group's.
+
+| Option | Result |
+| --- | --- |
+| Add the tags of those rows to every group's first reply | Not built. It gives no report, and an intact outbox would flag one group's messages because of another's tags. |
+| List the rows for every group, and let the first attach name the group | Not built. A second group of the same outbox would not flag its resubmissions. |
+| **List the rows for every group, and store no group name that the outbox has only assumed** | Chosen |
+
+The first group opens the report-only connection. The others wait for its first reply, and take the highest tag that the outbox lacks. That tag has a field of its own in the attach state:
+the connection's tag ceiling also has the first group's tags, which would raise the others' at every start. An intact outbox knows the connection, and flags nothing.
+
+After such a wipe, a group also flags up to the highest tag of a direct connection or another group's that this start has not opened by the first reply. The store is the same as if that had been its member.
+
 ## A finished change refused keys
 
 The outbox kept a former membership until a start found its connection empty, and applied it to every pending message. After one finished change, a later start with

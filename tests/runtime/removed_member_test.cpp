@@ -1,6 +1,7 @@
 // Rollback reports and flags for the connection of a member that a group no longer has.
 #include "store/backends/memory_receipts.hpp"
 #include "tests/runtime/endpoints.hpp"
+#include "tests/store/released_rows.hpp"
 #include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
@@ -114,6 +115,73 @@ TEST_F(RemovedMemberTest, WipedUnnamedOutboxIsBehind) {
 TEST_F(RemovedMemberTest, OutboxInMemoryIsBehind) {
   outbox_ = Outbox::in_memory("spool");
   expect_report_and_flag_after_a_wipe();
+}
+
+/// Only release 0.2.0 has attached the connection of the removed member, so its row names no group.
+class UpgradedRemovedMemberTest : public RemovedMemberTest {
+ protected:
+  UpgradedRemovedMemberTest() {
+    deliver_to_removed_member();
+    store_->restore_rows(remove_group_names(store_->copy_rows()));
+  }
+
+  /// Returns the flags of the tags 5 and 6.
+  static std::vector<bool> deliver_tags(Sender& sender, Group& group, Receiver& member) {
+    // A message that was stored before the first attach is flagged in any case.
+    wait_for_connections(sender);
+    std::vector<bool> flags;
+    for (const std::uint64_t tag : {5, 6}) {
+      unwrap_result(group.send(make_payload(tag, 100), {.tag = tag, .key = 7}));
+      Message message = receive_message(member);
+      flags.push_back(message.redelivered());
+      message.consume();
+    }
+    return flags;
+  }
+
+  void report_through_other_group(Sender& sender) {
+    connect_group(sender, "c.test", other_, "archive");
+    EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).peer_name, "a.test");
+    wait_for_connections(sender);
+  }
+
+  Receiver other_ = open_receiver({.credentials = issue_credentials("c.test"), .receipts = store_});
+};
+
+TEST_F(UpgradedRemovedMemberTest, WipedOutboxIsBehindInEveryGroup) {
+  std::filesystem::remove_all(path_);
+  Sender sender = open_gateway();
+  Group other = connect_group(sender, "c.test", other_, "archive");
+  Group group = connect_group(sender, "b.test", added_);
+  EXPECT_THAT(deliver_tags(sender, group, added_), ElementsAre(true, false));
+  EXPECT_THAT(deliver_tags(sender, other, other_), ElementsAre(true, false));
+  EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).peer_name, "a.test");
+}
+
+TEST_F(UpgradedRemovedMemberTest, GroupFlagsAfterAnotherHasHadTheReport) {
+  std::filesystem::remove_all(path_);
+  Sender sender = open_gateway();
+  report_through_other_group(sender);
+  Group group = connect_group(sender, "b.test", added_);
+  EXPECT_THAT(deliver_tags(sender, group, added_), ElementsAre(true, false));
+}
+
+TEST_F(UpgradedRemovedMemberTest, GroupFlagsAfterAnEarlierStartHasHadTheReport) {
+  std::filesystem::remove_all(path_);
+  {
+    Sender sender = open_gateway();
+    report_through_other_group(sender);
+  }
+  Sender sender = open_gateway();
+  Group group = connect_group(sender, "b.test", added_);
+  EXPECT_THAT(deliver_tags(sender, group, added_), ElementsAre(true, false));
+}
+
+TEST_F(UpgradedRemovedMemberTest, IntactOutboxFlagsNothingInAnotherGroup) {
+  Sender sender = open_gateway();
+  Group other = connect_group(sender, "c.test", other_, "archive");
+  connect_group(sender, "b.test", added_);
+  EXPECT_THAT(deliver_tags(sender, other, other_), ElementsAre(false, false));
 }
 
 TEST_F(RemovedMemberTest, IntactEndsRaiseOnlyTheEventsOfTheMembers) {

@@ -1,5 +1,6 @@
 // Rollback reports for the connection of a group's removed member. The oracle requires them too.
 #include "tests/sim/world_fixture.hpp"
+#include "tests/store/released_rows.hpp"
 
 namespace pullwire::sim {
 namespace {
@@ -37,6 +38,13 @@ TEST_F(MemberRemovalTest, RestoredStoreIsReported) {
 }
 
 TEST_F(MemberRemovalTest, WipedOutboxIsReported) {
+  world_->restore_outbox(0, {});
+  start_without_member();
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(MemberRemovalTest, WipeBeforeTheFirstStartAfterAnUpgradeIsReported) {
+  world_->restore_database(0, remove_group_names(world_->get_store(0)->take_backup()));
   world_->restore_outbox(0, {});
   start_without_member();
   EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);

@@ -58,8 +58,15 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   connections_.push_back(&connection);
 }
 
+void ConnectionGroup::add_possible_connection(SenderConnection& connection) {
+  if (std::ranges::count(connections_, &connection) == 0 &&
+      std::ranges::count(possible_connections_, &connection) == 0) {
+    possible_connections_.push_back(&connection);
+  }
+}
+
 void ConnectionGroup::remove_connection(const SenderConnection& connection) {
-  if (std::erase(connections_, &connection) != 0) {
+  if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) != 0) {
     reply_count_ = 0;
   }
 }
@@ -143,18 +150,23 @@ Instant ConnectionGroup::check_waits(Instant now) {
 
 Instant ConnectionGroup::share_tag_ceiling(Instant now) {
   // A resubmission may take another connection than its original, so every first reply counts.
+  const std::size_t connection_count = connections_.size() + possible_connections_.size();
   if (!connections_.front()->get_history().flags_resubmissions() ||
-      reply_count_ == connections_.size()) {
+      reply_count_ == connection_count) {
     return kNever;
   }
   std::size_t reply_count = 0;
-  std::optional<std::uint64_t> ceiling;
+  std::optional<std::uint64_t> ceiling = missing_tag_;
+  for (SenderConnection* connection : possible_connections_) {
+    reply_count += connection->get_history().has_attached() ? 1 : 0;
+    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
+  }
   for (SenderConnection* connection : connections_) {
     reply_count += connection->get_history().has_reply() ? 1 : 0;
     ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
   }
   const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
-  const bool is_complete = reply_count == connections_.size();
+  const bool is_complete = reply_count == connection_count;
   if (has_new_reply) {
     hold_deadline_ = std::min(hold_deadline_, now + kMaxHoldTime);
   }

@@ -24,6 +24,14 @@ class ConnectionGroup {
 
   /// Takes a new connection of a removed member.
   void add_connection(Instant now, SenderConnection& connection);
+  /// Takes a report-only connection that may have been this group's. The group waits for its first
+  /// reply, and flags the tags that the outbox lacks of it.
+  void add_possible_connection(SenderConnection& connection);
+  /// Takes the highest such tag of a connection that is not open. Call it when a first reply
+  /// arrives.
+  void add_missing_tag(std::optional<std::uint64_t> tag) {
+    missing_tag_ = std::max(missing_tag_, tag);
+  }
   void remove_connection(const SenderConnection& connection);
   /// Returns, once, the names that the receipt store has for this group's connections.
   std::vector<std::string> take_stored_names();
@@ -66,6 +74,8 @@ class ConnectionGroup {
   Membership members_;
   GroupStore store_{members_.size()};
   std::vector<SenderConnection*> connections_;
+  std::vector<SenderConnection*> possible_connections_;
+  std::optional<std::uint64_t> missing_tag_;
   std::vector<FormerRoute> former_routes_;
   std::size_t next_member_index_ = 0;
   Instant wait_check_time_;

@@ -29,6 +29,7 @@ enum class StateType : std::uint64_t {
   ambiguous_sequences = 30,
   move = 31,
   former_store_end = 32,
+  missing_tag = 33,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
@@ -160,6 +161,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::tag_ceiling:
         state.tag_ceiling = value.read_varint();
         break;
+      case StateType::missing_tag:
+        state.missing_tag = value.read_varint();
+        break;
       case StateType::group_record:
         state.group_record = read_remaining_bytes(value);
         break;
@@ -213,6 +217,7 @@ std::vector<std::byte> AttachHistory::encode_state() const {
   writer.add_flag(StateType::report_stored, state_.is_report_stored);
   writer.add_flag(StateType::report_acknowledged, state_.is_report_acknowledged);
   writer.add_parameter(StateType::tag_ceiling, state_.tag_ceiling);
+  writer.add_parameter(StateType::missing_tag, state_.missing_tag);
   if (!state_.group_record.empty()) {
     writer.add_parameter(StateType::group_record, state_.group_record);
   }
@@ -329,6 +334,7 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                                            : identity.names.outbox_name,
                         .connection_name = connection_name_,
                         .group_name = group_name_,
+                        .is_group_assumed = is_group_assumed_,
                         .instance_id = context_.instance_id,
                         .attach_number = ++attach_number_,
                         .is_first_attach = !has_reply_,
@@ -524,6 +530,9 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
   const bool is_behind = is_outbox_behind(request_.streams, news, state_.own_streams);
   if (is_behind) {
     record_outbox_behind(reply);
+    if (is_group_assumed_ && ceiling > 0U) {
+      state_.missing_tag = std::max(state_.missing_tag, ceiling);
+    }
   } else {
     state_.own_streams.record_proven_positions(request_, news.positions);
   }

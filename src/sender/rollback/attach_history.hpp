@@ -82,6 +82,16 @@ class AttachHistory {
   void join_group(Instant now, std::string group_name, std::vector<std::byte> record);
   /// After an empty `record`, no later start takes the connection for that of a removed member.
   void store_group_record(Instant now, std::vector<std::byte> record);
+  /// See AttachRequest::is_group_assumed.
+  void mark_group_assumed() { is_group_assumed_ = true; }
+  /// Returns whether this start or an earlier one has had a reply.
+  bool has_attached() const { return state_.owner_token.has_value(); }
+  /// For a connection with an assumed group, returns the highest tag that the outbox has lacked.
+  const std::optional<std::uint64_t>& get_missing_tag() const { return state_.missing_tag; }
+  /// Returns that tag for a connection that is not open.
+  static std::optional<std::uint64_t> read_missing_tag(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).missing_tag;
+  }
   /// Returns, once, the `AttachReply::group_connections` of the latest first reply.
   std::vector<std::string> take_group_connections() {
     return std::exchange(group_connections_, {});
@@ -116,6 +126,8 @@ class AttachHistory {
     bool has_unnamed_report = false;
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
+    /// Unlike `tag_ceiling`, it has no tag of another connection.
+    std::optional<std::uint64_t> missing_tag;
     std::vector<std::byte> group_record;
     /// The settled ends that an `outbox_behind` has reported and the outbox lacks, the latest last.
     std::vector<MessageId> reported_ends;
@@ -153,6 +165,7 @@ class AttachHistory {
   MessageLedger& ledger_;
   std::string connection_name_;
   std::string group_name_;
+  bool is_group_assumed_ = false;
   std::vector<std::string> group_connections_;
   State state_;
   /// Whether the connection's last attach was made by a release without owner tokens.

@@ -370,7 +370,9 @@ void take_ownership(const AttachOperation& operation, std::uint64_t incarnation,
   row.instance_id = operation.request.instance_id;
   row.attach_number = operation.request.attach_number;
   row.attach_id = operation.random_id;
-  row.group_name = operation.request.group_name;
+  if (row.group_name || !operation.request.is_group_assumed) {
+    row.group_name = operation.request.group_name;
+  }
   row.contest_mark.reset();
   row.drained_sequences.reset();
   result.ownership = row.ownership;
@@ -480,7 +482,7 @@ void add_outbox_connection(const AttachOperation& operation, const StoredRow& st
   const std::string name = get_key_connection_name(stored.key);
   if (const std::optional<RowContent> content = decode_row(stored.key, stored);
       content && !group_name.empty() &&
-      std::get<ConnectionRow>(*content).group_name == group_name &&
+      std::get<ConnectionRow>(*content).group_name.value_or(group_name) == group_name &&
       rows.group_connections.size() < kMaxGroupConnectionCount &&
       std::ranges::count(rows.group_connections, name) == 0) {
     rows.group_connections.push_back(name);

@@ -49,8 +49,9 @@ struct ConnectionRow {
   std::optional<UniqueId> outbox_behind_id;
   /// Kept until an outbox lists it, or has synced its report.
   std::optional<UnlistedMessage> unlisted_message;
-  /// As in the last accepted attach.
-  std::string group_name;
+  /// As in the last accepted attach. Release 0.2.0 stored none, so a row without one may belong to
+  /// any group.
+  std::optional<std::string> group_name;
 };
 
 struct StoredReply {
