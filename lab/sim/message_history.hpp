@@ -66,6 +66,8 @@ struct MessageHistory {
   /// What its store has now, since when, and what it has ever had.
   std::optional<Verdict> stored_verdict;
   Duration stored_time{};
+  /// When a store first had the verdict consumed or rejected. A restore does not change it.
+  std::optional<Duration> first_settled_time;
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
   /// Whether a restore has replaced a committed verdict with the `consumed` of an earlier history.

@@ -55,6 +55,26 @@ bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {
   });
 }
 
+bool RevertOracle::follows_divergence(const MessageHistory& message) const {
+  std::set<std::uint64_t> sequences;
+  return std::ranges::any_of(log_.messages, [&](const MessageHistory& other) {
+    return have_same_origin(other.id.stream_id, message.id.stream_id) &&
+           other.id.sequence <= message.id.sequence && !sequences.insert(other.id.sequence).second;
+  });
+}
+
+bool RevertOracle::may_have_contested_move(std::uint32_t sender,
+                                           const MessageHistory& message) const {
+  // The proof is in journal/stream-moves.md.
+  const auto has_run_since_acceptance = [&](std::uint32_t other) {
+    return other != sender && stop_times_.contains(other) &&
+           stop_times_.at(other) >= message.accept_time;
+  };
+  return follows_divergence(message) &&
+         (message.accept_time <= rollback_time_ ||
+          std::ranges::any_of(log_.reverted_senders, has_run_since_acceptance));
+}
+
 void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional) {
   const MessageHistory& message = log_.messages[tag];
   if (is_transactional && !message.given_verdicts.contains(Verdict::consumed)) {
@@ -104,7 +124,8 @@ void RevertOracle::check_outcome(std::uint32_t sender, const Completion::Data& c
           !message.is_refusable() && !store.get_rollback_time() &&
           !has_other_history(sender, tag) &&
           store.find_verdict(completion.id) != Verdict::forgotten &&
-          !(may_have_copy(message) && store.is_forgotten_after_move(completion.id))) {
+          !(store.is_forgotten_after_move(completion.id) &&
+            may_have_contested_move(sender, message))) {
         report_violation(tag, "unknown, but no other history has used its stream from there on");
       }
       break;

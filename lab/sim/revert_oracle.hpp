@@ -15,6 +15,12 @@ class RevertOracle {
 
   /// The memory or the outbox of a reverted sender has returned to an earlier state.
   void record_rollback() { rollback_time_ = environment_.get_elapsed(); }
+  void record_start(std::uint32_t sender) { stop_times_[sender] = Duration::max(); }
+  void record_stop(std::uint32_t sender) {
+    if (const auto entry = stop_times_.find(sender); entry != stop_times_.end()) {
+      entry->second = std::min(entry->second, environment_.get_elapsed());
+    }
+  }
   /// Takes the hand-overs of all senders, and checks those of the reverted ones.
   void record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token, bool is_flagged);
   void check_outcome(std::uint32_t sender, const Completion::Data& completion,
@@ -34,6 +40,10 @@ class RevertOracle {
   }
   /// Returns whether another history has used the stream of `tag` at or after its sequence.
   bool has_other_history(std::uint32_t sender, Tag tag) const;
+  /// Returns whether two messages have had one id in the stream of `message`, at or before it.
+  bool follows_divergence(const MessageHistory& message) const;
+  /// Returns whether another copy of the outbox can have attached while `message` was moving.
+  bool may_have_contested_move(std::uint32_t sender, const MessageHistory& message) const;
   void check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional);
   void report_violation(Tag tag, std::string_view problem);
 
@@ -41,6 +51,8 @@ class RevertOracle {
   const MessageLog& log_;
   std::vector<const StoreOracle*> stores_;
   std::map<Tag, std::vector<HandOver>> hand_overs_;
+  /// By sender, when its latest run ended, or Duration::max() while it lasts.
+  std::map<std::uint32_t, Duration> stop_times_;
   /// The latest rollback of a reverted sender.
   Duration rollback_time_{};
 };

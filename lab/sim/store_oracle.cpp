@@ -166,6 +166,9 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
   message.is_receipt_lost &= !verdict || is_loss_mark;
   message.was_receipt_lost |= has_second_store_ && verdict == Verdict::forgotten && !is_loss_mark;
   message.stored_time = environment_.get_elapsed();
+  if (verdict.value_or(Verdict::forgotten) < Verdict::forgotten && !message.first_settled_time) {
+    message.first_settled_time = message.stored_time;
+  }
   if (verdict) {
     message.stored_verdicts.insert(*verdict);
   }
