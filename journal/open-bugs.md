@@ -26,7 +26,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| Seeds 1000091008800 and 1000091000645 | The two failures of 10,000 revert histories at `1f4124a`. In the first, a restore removes the receipt of a delivered message, and a third revert returns to a snapshot in which it is pending; later messages are delivered, and it is not. Neither is traced. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 

@@ -95,3 +95,13 @@ The same code lost evidence in four more ways. A directed test showed a repeat f
 ## Cost
 
 If a running clone attaches between a comparison and its record, the moved messages end as `unknown`, although the clone may lack them. That happened in 3 of 4,000 histories.
+
+The oracle first accepted such an `unknown` in any world with a clone's host, even one that never ran. It now requires both conditions of rule 2. A message moves only if a fingerprint at or before it differs, so two
+messages have had one id there. The store abandons it only if another copy has attached since the comparison, which follows the message's acceptance. That copy is a discarded run, and then a rollback
+followed the acceptance, or another host, and then that host has run since. The oracle cannot see the comparison, so it does not require the attach to fall between that and the record.
+
+## A report that the oracle required twice
+
+Seed 1000201027395 at `a272d4f` missed an `outbox_behind`. The outbox had reported that message at 11.9 s, when it lacked no other, and its backup has that report. The oracle accepts a report from after the time
+at which an attach could first find the message: its first hand-over. The library had rejected this one without a hand-over, and the oracle took the time of its *latest* verdict, which a restore at 53.7 s had set.
+It now takes the first one.
