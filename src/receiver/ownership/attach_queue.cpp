@@ -385,10 +385,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       request.is_first_attach && flagged_end != kMaxCounter) {
     flagged_end = std::min(flagged_end.load(), request.streams.back().sequences.begin);
   }
-  state.tags.is_increasing = request.has_increasing_tags;
-  state.tags.may_begin_with_zero =
-      request.has_durable_outbox || !request.outbox_name.starts_with(kUnnamedOutboxPrefix);
-  state.tags.stream_id = request.streams.back().stream_id;
+  record->get_tags().handle_attach(request);
   record->prepare_attach(now);
   std::optional<IntervalSet> done = record->adopt_streams(request, result.outcomes);
   if (!done) {

@@ -12,6 +12,7 @@
 #include "receiver/ownership/check_gap_tracker.hpp"
 #include "receiver/ownership/ownership_retention.hpp"
 #include "receiver/receipts/pending_receipts.hpp"
+#include "receiver/receipts/pending_tags.hpp"
 
 namespace pullwire {
 
@@ -19,17 +20,6 @@ class PeerIdentity;
 class ReceiverConnection;
 struct SenderRecord;
 struct ShardContext;
-
-/// See TagWriter.
-struct TagState {
-  bool is_increasing = false;
-  /// Whether 0 counts as a tag in the first message of a stream.
-  bool may_begin_with_zero = false;
-  /// The stream that takes new messages.
-  StreamId stream_id;
-  /// The deliveries that the TagWriter has.
-  std::size_t waiting_count = 0;
-};
 
 /// What the attach that began or continued the ownership left for the next one.
 struct AttachState {
@@ -49,7 +39,6 @@ struct AttachState {
   std::optional<std::pair<UniqueId, Instant>> contest;
   /// Whether an attach of the connection waits or is at the store.
   bool is_pending = false;
-  TagState tags;
   /// The ownership before this one, if only a clean restart of the store has ended it.
   std::optional<Ownership> restarted_ownership;
   OwnershipRetention retention;
@@ -65,6 +54,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   DeliverySource& get_source() { return source_; }
   SenderRecord& get_sender() const { return sender_; }
   AttachState& get_attach_state() { return attach_state_; }
+  PendingTags& get_tags() { return tags_; }
   /// Null while no sender is attached.
   ReceiverConnection* get_connection() const { return connection_; }
   void set_connection(ReceiverConnection* connection) {
@@ -210,6 +200,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   StreamTable streams_{*this};
   PendingReceipts receipts_{streams_};
+  PendingTags tags_;
   EvictionTracker evictions_;
   CancellationHandler cancellations_{source_};
   /// Stored while an attach was pending, so that its read of the store may lack them.

@@ -115,10 +115,10 @@ struct WriteResult {
   std::int64_t row_growth = 0;
 };
 
-/// Adds `range` to the connection's tag row, before its messages are handed over. Not fenced.
+/// Adds `ranges` to the connection's tag row, before its messages are handed over. Not fenced.
 struct TagOperation {
   ConnectionKey key;
-  TagRange range;
+  std::vector<TagRange> ranges;
 };
 
 /// Reads only, takes no lock and waits for none.

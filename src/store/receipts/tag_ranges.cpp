@@ -8,11 +8,6 @@ namespace {
 
 constexpr std::size_t kMaxRangeCount = 16;
 
-void widen_range(TagRange& range, const TagRange& other) {
-  range.min_tag = std::min(range.min_tag, other.min_tag);
-  range.max_tag = std::max(range.max_tag, other.max_tag);
-}
-
 /// Merges the two ranges of the older half that add the fewest tags, so that the gaps between the
 /// tags of different programs remain.
 void merge_nearest_ranges(std::vector<TagRange>& ranges) {
@@ -25,7 +20,7 @@ void merge_nearest_ranges(std::vector<TagRange>& ranges) {
     }
   }
   const auto [gap, later, earlier] = nearest;
-  widen_range(ranges[earlier], ranges[later]);
+  ranges[earlier].widen(ranges[later]);
   ranges[earlier].stream_id = {};
   ranges.erase(ranges.begin() + static_cast<std::ptrdiff_t>(later));
 }
@@ -35,7 +30,7 @@ void merge_nearest_ranges(std::vector<TagRange>& ranges) {
 void TagRow::add_range(TagRange range) {
   if (const auto found = std::ranges::find(ranges, range.stream_id, &TagRange::stream_id);
       found != ranges.end()) {
-    widen_range(range, *found);
+    range.widen(*found);
     ranges.erase(found);
   }
   ranges.push_back(range);
@@ -68,23 +63,25 @@ Result<std::vector<std::optional<TagRow>>> write_tags(ReceiptStore& store,
                                                       std::span<const TagOperation> operations) {
   std::vector<std::optional<TagRow>> results;
   // No connection row is locked, so it never waits for a transaction of the application.
-  const Status status = run_transaction(
-      store, TransactionKind::takeover,
-      [&](ReceiptTransaction& /*transaction*/, RowCache& cache) -> Status {
-        std::vector<CachedRow*> rows;
-        for (const TagOperation& operation : operations) {
-          rows.push_back(&cache.request_locked_row(make_tag_key(operation.key)));
-        }
-        Status loaded = cache.load_rows();
-        for (std::size_t index = 0; loaded && index < rows.size(); ++index) {
-          std::optional<TagRow>& result = results.emplace_back();
-          if (auto* row = rows[index]->find_content<TagRow>()) {
-            rows[index]->change_content<TagRow>().add_range(operations[index].range);
-            result = *row;
-          }
-        }
-        return loaded;
-      });
+  const Status status =
+      run_transaction(store, TransactionKind::takeover,
+                      [&](ReceiptTransaction& /*transaction*/, RowCache& cache) -> Status {
+                        std::vector<CachedRow*> rows;
+                        for (const TagOperation& operation : operations) {
+                          rows.push_back(&cache.request_locked_row(make_tag_key(operation.key)));
+                        }
+                        Status loaded = cache.load_rows();
+                        for (std::size_t index = 0; loaded && index < rows.size(); ++index) {
+                          std::optional<TagRow>& result = results.emplace_back();
+                          if (auto* row = rows[index]->find_content<TagRow>()) {
+                            for (const TagRange& range : operations[index].ranges) {
+                              rows[index]->change_content<TagRow>().add_range(range);
+                            }
+                            result = *row;
+                          }
+                        }
+                        return loaded;
+                      });
   return status ? Result(std::move(results)) : status.error();
 }
 

@@ -11,6 +11,11 @@ namespace pullwire {
 
 /// Both bounds are inclusive.
 struct TagRange {
+  void widen(const TagRange& other) {
+    min_tag = std::min(min_tag, other.min_tag);
+    max_tag = std::max(max_tag, other.max_tag);
+  }
+
   StreamId stream_id;
   std::uint64_t min_tag = 0;
   std::uint64_t max_tag = 0;
