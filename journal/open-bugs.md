@@ -11,7 +11,6 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
 | `VerdictWriteFailsOwnRepeatableReadClaim` | Tester, clients | The receiver's write changes the stream's row after the snapshot. [The fix](bugs/serializable-receipts-conflict.md) covers only a consumer's workers. The test shows one conflict. |
 | `test_callback_takes_interrupt_from_main_thread` | Tester, clients | [The fix](bugs/consumer-threads-take-signals.md) leaves a race between two system calls, and blocking signals in callbacks was undone. The test imitates the race. |
-| `ConsecutiveSlowAppliesDelayOtherExpiry` | Developer, SQL stores | A shard has one write out at a time. [The fix](bugs/slow-apply-stops-other-writes.md) covers one slow `apply`. |
 | `UnorderedMessageWaitsBehindManyBlockedOnes` | Developer, outbox | [Each blocked message](bugs/unordered-waits-in-backlog.md) stays in the window, and the wire protocol bounds their number. |
 | `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
 | `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bugs/long-round-trip.md). The test covers UDP. |

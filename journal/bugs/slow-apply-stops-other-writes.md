@@ -9,10 +9,11 @@ expiry of its own got nothing applied for 11 s.
 cancellation before them is stored.
 
 **Fix.** Workers publish the rows that they lock, and the shard leaves such a connection out of its writes until the lock is free. After
-250 ms it waits for the worker's next transaction in the database instead, so that a busy worker cannot starve it.
+250 ms it waits for the worker's next transaction in the database instead, so that a busy worker cannot starve it. It does so in a second
+transaction of the shard, which has only such writes. At first it joined the shard's one transaction, and consecutive slow `apply` calls brought the stall back.
 
-**Test.** `ConsumerProgress.ACancellationBehindASlowApplyDelaysNoOtherSendersWrite`.
+**Test.** `ConsumerProgress.ACancellationBehindASlowApplyDelaysNoOtherSendersWrite` and `BlockedWriteTest`.
 
-**Cost and limits.** Such a write is up to 250 ms later. The stall remains if slow transactions of one connection follow each other
-without a gap (`ConsecutiveSlowAppliesDelayOtherExpiry`), if the write began just before the transaction or while its shard had no other connection, and for the application's own
+**Cost and limits.** Such a write is up to 250 ms later. The stall remains among connections that
+all have slow transactions, if the write began just before the transaction or while its shard had no other connection, and for the application's own
 transactions.
