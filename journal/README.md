@@ -60,6 +60,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Slow, paused and killed senders and the memory budget](slow-senders.md) | Current |
 | [The order of memory admission](memory-admission.md) | Current |
 | [A receiver that is short of CPU](overload.md) | Current |
+| [Scheduling delay is no overload](scheduling-delay.md) | Current |
 | [Stalls after the world has healed](stalls.md) | Current |
 
 ## Security

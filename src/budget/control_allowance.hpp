@@ -22,8 +22,9 @@ class ReplyPacer {
   Duration interval_{};
   Instant start_time_;
   std::uint64_t read_packet_count_ = 0;
-  /// The part of them that had waited for the thread.
-  std::uint64_t late_packet_count_ = 0;
+  /// The threads' CPU time, and the parts of it spent behind their sockets and sending.
+  Duration cpu_time_{};
+  Duration backlog_time_{};
   Duration send_time_{};
 };
 

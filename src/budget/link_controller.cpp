@@ -39,6 +39,8 @@ constexpr double kRateTolerance = 1.05;
 /// A signal is independent of the rate if it keeps half of its maximum while the delivery rate
 /// falls below this fraction of its maximum.
 constexpr double kResponseFraction = 0.55;
+/// A pause of an I/O thread that is this long may be a stall of the whole host.
+constexpr Duration kStallTime = 50ms;
 
 Duration scale_duration(Duration duration, double factor) {
   return from_seconds(to_seconds(duration) * factor);
@@ -119,6 +121,10 @@ void LinkController::check_losses(Instant now, double arrived_bytes) {
   }
 }
 
+Duration LinkController::get_socket_time() const {
+  return from_seconds(static_cast<double>(config_.socket_buffer) / rate_);
+}
+
 Duration LinkController::update_socket_wait(Instant now, std::size_t shard_index, Duration wait) {
   if (wait != Duration::max()) {
     socket_waits_[shard_index] = {wait, now};
@@ -129,8 +135,7 @@ Duration LinkController::update_socket_wait(Instant now, std::size_t shard_index
     max_wait = now < entry.time + entry.wait ? std::max(max_wait, entry.wait) : max_wait;
   }
   // A short backlog costs nothing, and lets a thread read and reply in batches.
-  const Duration buffer_time = from_seconds(static_cast<double>(config_.socket_buffer) / rate_);
-  return max_wait - std::min({max_wait, buffer_time / 4, kMinTimeout / 4});
+  return max_wait - std::min({max_wait, get_socket_time() / 4, kMinTimeout / 4});
 }
 
 std::optional<Duration> LinkController::update_rate(Instant now, std::size_t shard_index,
@@ -142,9 +147,12 @@ std::optional<Duration> LinkController::update_rate(Instant now, std::size_t sha
       queue_meter_.finish_measurement(now, load_.round_trip_time);
   network_delay_ = measured_delay.value_or(network_delay_);
   socket_wait_ = update_socket_wait(now, shard_index, observation.min_socket_wait);
-  if (observation.min_socket_wait != Duration::max() &&
-      observation.min_socket_wait > kMinTargetDelay) {
-    // The gaps that show in the next round trips may be drops at the socket.
+  const bool is_backlogged = observation.min_socket_wait != Duration::max() &&
+                             observation.min_socket_wait > kMinTargetDelay;
+  if (is_backlogged ||
+      observation.max_pause > std::clamp(get_socket_time() / 2, kMinTargetDelay, kStallTime)) {
+    // The gaps that show in the next round trips may be drops at the socket, or those of the
+    // packets that a stall of the whole host has released at once.
     loss_start_time_ = now + get_measurement_timeout(load_.round_trip_time);
   }
   capacity_meter_.add_observation(observation);

@@ -20,7 +20,11 @@ struct LinkObservation {
   /// Datagrams of any kind.
   std::uint64_t read_packet_count = 0;
   std::uint64_t sent_packet_count = 0;
+  /// The CPU time of the shard's thread, and the part of it that sent packets.
+  Duration cpu_time{};
   Duration send_time{};
+  /// The longest time for which a datagram or a timer has waited for the thread, for any reason.
+  Duration max_pause{};
   /// The minimum of ShardContext::socket_wait.
   Duration min_socket_wait = Duration::max();
 };

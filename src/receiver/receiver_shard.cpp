@@ -13,7 +13,6 @@ namespace {
 constexpr Duration kCheckInterval = 100ms;
 /// Each check misses the cache, so a shard with more sessions checks them half as often.
 constexpr std::size_t kManySessionCount = 1024;
-constexpr Duration kMaxSocketWait = 1s;
 constexpr Duration kEvictionInterval = 20ms;
 constexpr Duration kExcessCheckInterval = 500ms;
 /// More than can attach in that time. After a restart, further hints would only take CPU from that.
@@ -60,19 +59,17 @@ void ReceiverShard::prefetch_sessions(std::span<const Datagram> datagrams) {
 }
 
 void ReceiverShard::observe_socket_wait(Instant now, Instant arrival_time) {
-  if (now != read_time_) {
-    previous_read_time_ = std::exchange(read_time_, now);
-  }
-  if (arrival_time >= previous_read_time_) {
-    backlog_start_time_ = now;
-  }
-  // What a packet waited during a pause of the thread says nothing about the next packet.
-  context_->socket_wait = std::clamp<Duration>(
-      previous_read_time_ - std::max(arrival_time, backlog_start_time_), 0s, kMaxSocketWait);
-  context_->delay_reporter.add_pause(now - arrival_time);
+  context_->socket_wait = socket_backlog_.record_read(now, arrival_time);
+  observe_pause(now - arrival_time);
   LinkObservation& observation = context_->report.observation;
   ++observation.read_packet_count;
   observation.min_socket_wait = std::min(observation.min_socket_wait, context_->socket_wait);
+}
+
+void ReceiverShard::observe_pause(Duration pause) {
+  context_->delay_reporter.add_pause(pause);
+  Duration& max_pause = context_->report.observation.max_pause;
+  max_pause = std::max(max_pause, pause);
 }
 
 void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, TransmitQueue& output) {
@@ -192,7 +189,7 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
 }
 
 void ReceiverShard::run_checks(Instant now) {
-  context_->delay_reporter.add_pause(now - check_time_);
+  observe_pause(now - check_time_);
   check_time_ = now + kCheckInterval * (sessions_->size() > kManySessionCount ? 2 : 1);
   reset_hint_allowance_ = kResetHintsPerInterval;
   DeliveryList returned;
@@ -287,8 +284,10 @@ void ReceiverShard::set_suspended_time(Duration suspended_time) {
   context_->queue.set_suspended_time(suspended_time);
 }
 
-void ReceiverShard::add_send_time(Duration duration) {
-  context_->report.observation.send_time += duration;
+void ReceiverShard::add_cpu_time(Duration cpu_time, Duration send_time) {
+  socket_backlog_.add_cpu_time(cpu_time);
+  context_->report.observation.cpu_time += cpu_time;
+  context_->report.observation.send_time += send_time;
 }
 
 bool ReceiverShard::take_queue_change() {

@@ -11,6 +11,7 @@
 #include "pullwire/receiver.hpp"
 #include "receiver/delivery/delivery.hpp"
 #include "receiver/handshake_reply.hpp"
+#include "receiver/socket_backlog.hpp"
 #include "receiver/store_request.hpp"
 
 namespace pullwire {
@@ -54,8 +55,9 @@ class ReceiverShard {
   /// Returns a moving average over the sessions that were sent packets.
   Duration get_round_trip_time() const { return round_trip_time_; }
 
-  /// Takes the time spent sending the output. If that is much, control packets are spaced out.
-  void add_send_time(Duration duration);
+  /// Takes the CPU time that the thread has used since the previous call, and the part of it that
+  /// sent the output. The budget judges overload by them.
+  void add_cpu_time(Duration cpu_time, Duration send_time);
 
   /// See `DeliveryQueue::set_suspended_time`.
   void set_suspended_time(Duration suspended_time);
@@ -95,6 +97,8 @@ class ReceiverShard {
 
  private:
   void observe_socket_wait(Instant now, Instant arrival_time);
+  /// Takes how long a datagram or a timer has waited for the thread.
+  void observe_pause(Duration pause);
   void exchange_with_budget(Instant now);
   void run_checks(Instant now);
   void evict_delayed_messages(Instant now);
@@ -108,11 +112,7 @@ class ReceiverShard {
   std::unique_ptr<ConnectionAcceptor> acceptor_;
   std::unique_ptr<OwnershipWatcher> watcher_;
   std::vector<Grant> grants_;
-  /// The times of the two latest batches of datagrams.
-  Instant read_time_;
-  Instant previous_read_time_;
-  /// The last batch with a datagram that no earlier read had left in the socket.
-  Instant backlog_start_time_;
+  SocketBacklog socket_backlog_;
   Duration round_trip_time_{};
   Instant check_time_;
   Instant eviction_time_;

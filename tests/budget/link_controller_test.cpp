@@ -332,11 +332,13 @@ TEST(ControlAllowanceTest, AllSessionsTogetherTakeATwentiethOfTheLink) {
 TEST(ControlAllowanceTest, RepliesAreSpacedOnlyDuringAnOverload) {
   ReplyPacer pacer;
   Instant now{100s};
-  const auto run_for_seconds = [&](int seconds, bool is_overloaded) {
+  const auto run_for_seconds = [&](int seconds, bool is_backlogged, Duration cpu_time = 9ms) {
     for (int step = 0; step < 100 * seconds; ++step) {
-      pacer.update_interval(
-          now += 10ms, {.read_packet_count = 3200, .min_socket_wait = is_overloaded ? 5ms : 0ms},
-          false, 1000, 1);
+      pacer.update_interval(now += 10ms,
+                            {.read_packet_count = 3200,
+                             .cpu_time = cpu_time,
+                             .min_socket_wait = is_backlogged ? 5ms : 0ms},
+                            false, 1000, 1);
     }
     return to_seconds(pacer.get_interval());
   };
@@ -344,6 +346,10 @@ TEST(ControlAllowanceTest, RepliesAreSpacedOnlyDuringAnOverload) {
   // 1,000 sessions then get one reply for every 32 of the 320,000 packets per second.
   EXPECT_NEAR(run_for_seconds(1, true), 0.1, 0.001);
   EXPECT_EQ(run_for_seconds(2, false), 0);
+  // A thread that uses a fifth of a core is behind its socket only because it is not scheduled.
+  EXPECT_EQ(run_for_seconds(1, true, 2ms), 0);
+  EXPECT_GT(run_for_seconds(1, true), 0);
+  EXPECT_EQ(run_for_seconds(1, false, 2ms), 0);
 }
 
 }  // namespace

@@ -59,6 +59,28 @@ TEST_F(OverloadTest, PauseOfTheReceiverLeavesTheEstimate) {
   }
 }
 
+TEST_F(OverloadTest, SchedulingDelayIsNoOverload) {
+  config_.host_model.packet_cost = 5us;
+  config_.deployment.socket_buffer = 8_MiB;
+  start_world();
+  // The thread needs about a quarter of a core, and runs for 1 ms at a time. It gets enough on
+  // average, but only a sixth of a core for 36 ms of every 50 ms.
+  Process& process = get_receiver().get_host().get_process();
+  Environment& environment = world_->get_environment();
+  for (Duration start_time{}; start_time < 2s; start_time += 50ms) {
+    for (Duration offset{}; offset < 36ms; offset += 6ms) {
+      environment.schedule_at(get_elapsed() + start_time + offset, [&] { process.pause(); });
+      environment.schedule_at(get_elapsed() + start_time + offset + 5ms, [&] { process.resume(); });
+    }
+  }
+  for (int step = 0; step < 100; ++step) {
+    run_steady_load(20ms, 8000);
+    ASSERT_EQ(get_statistics().link_estimate, 1_gbit) << "step " << step;
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_LT(get_max_latency(), 150ms);
+}
+
 TEST_F(OverloadTest, SendersWhosePacketsWereDroppedInAPauseResumePromptly) {
   config_.host_model.packet_cost = 5us;
   config_.deployment.socket_buffer = 64_KiB;

@@ -13,6 +13,15 @@
 #include "runtime/os/cpu_quota.hpp"
 
 namespace pullwire {
+namespace {
+
+Duration read_system_clock(clockid_t clock_id) {
+  timespec time{};
+  clock_gettime(clock_id, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
 
 Error make_errno_error(std::string_view operation) {
   return {ErrorCode::network,
@@ -49,12 +58,14 @@ void clear_event_descriptor(const UniqueDescriptor& descriptor) {
   eventfd_read(descriptor.get(), &count);
 }
 
+Duration read_thread_cpu_time() {
+  return read_system_clock(CLOCK_THREAD_CPUTIME_ID);
+}
+
 Duration read_suspended_time() {
   // In this order, a delay between the two reads is not taken for a suspension.
-  timespec boot_time{};
-  clock_gettime(CLOCK_BOOTTIME, &boot_time);
-  return std::chrono::seconds(boot_time.tv_sec) + Duration(boot_time.tv_nsec) -
-         read_clock().time_since_epoch();
+  const Duration boot_time = read_system_clock(CLOCK_BOOTTIME);
+  return boot_time - read_clock().time_since_epoch();
 }
 
 Instant make_deadline(Duration timeout) {

@@ -28,6 +28,9 @@ inline Instant read_clock() {
   return std::chrono::steady_clock::now();
 }
 
+/// Returns the CPU time that the calling thread has used.
+Duration read_thread_cpu_time();
+
 /// Returns the total time for which the host was suspended, which `read_clock` does not count.
 Duration read_suspended_time();
 

@@ -196,7 +196,6 @@ Instant ShardThread::produce_output() {
   Instant event_time;
   const Instant deadline = inspect_shard([&](ReceiverShard& shard, Instant now) {
     shard.set_suspended_time(read_suspended_time());
-    shard.add_send_time(std::exchange(send_time_, 0s));
     // Committing first lets the outcomes leave with this round's packets.
     start_store_requests(now);
     const Instant next_time = shard.poll_transmit(now, output_);
@@ -205,6 +204,8 @@ Instant ShardThread::produce_output() {
     has_queue_changed = shard.take_queue_change();
     replies = shard.take_handshake_replies();
     shard.take_events(events_);
+    const Duration previous_cpu_time = std::exchange(cpu_time_, read_thread_cpu_time());
+    shard.add_cpu_time(cpu_time_ - previous_cpu_time, std::exchange(send_time_, 0s));
     event_time = now;
     return has_new_input ? Instant() : next_time;
   });
@@ -217,9 +218,8 @@ Instant ShardThread::produce_output() {
     handshake_sinks_.post_reply(std::move(reply));
   }
   if (!output_.get_transmits().empty()) {
-    const Instant start_time = read_clock();
-    flush_datagrams(start_time, datapaths_, output_);
-    send_time_ = read_clock() - start_time;
+    flush_datagrams(read_clock(), datapaths_, output_);
+    send_time_ = read_thread_cpu_time() - cpu_time_;
   }
   return deadline;
 }

@@ -75,6 +75,8 @@ class ShardThread {
   DatagramBacklog forwarded_;
   DeliveryList settlements_;
   std::vector<Event> events_;
+  /// The thread's CPU time when its previous output was ready, and the time that sending it took.
+  Duration cpu_time_{};
   Duration send_time_{};
   Duration round_trip_time_{};
   /// For `Inbox::notify_application`.

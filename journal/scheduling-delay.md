@@ -1,0 +1,35 @@
+# Scheduling delay is no overload
+
+## Problem
+
+With 600 gateways and eight members on six CPUs and no fault, the worst-second p99 was 520 to 3,320 ms, although a member used 0.17 cores.
+The receiver measured a socket's backlog and its sends on the wall clock. A thread that was preempted during either looked overloaded, so
+`ReplyPacer` spaced the replies by up to 500 ms and `LinkController` cut the rate to the load. Both raise the latency, and neither gives the thread a CPU sooner.
+
+## Design
+
+The thread reports its own CPU time after each round.
+
+- A datagram's wait counts only up to the CPU time spent since the backlog began. A thread that gets a third of a core and needs more still has a lasting
+  backlog, so it is still detected, and its rate still falls.
+- Replies are spaced if the threads use 30% of a core each while they are behind their sockets, or for sending. The former rule counted 30% of the *packets*,
+  which the backlog of a single stall exceeds. Below 30% of a core in all, the interval halves every 100 ms.
+- Loss is ignored for 100 ms after a pause that can have overflowed the socket, or that lasted 50 ms. After a stop of the whole host for 300 ms on real
+  sockets, the packets that left at once overflowed the link's buffer, and the rate stayed near the load for 400 ms.
+
+A plain condition on the thread's utilization was not built: it would switch the rate control off for a thread that is starved, and whose socket overflows.
+
+## Results
+
+Simulated, one run each: a quarter of `peak` (150 gateways, 2 Gbit/s) on one I/O thread. Latencies are p50 / p99 in ms.
+
+| Case | Before | After |
+| --- | --- | --- |
+| 6,000 messages/s at 2.5 µs per packet; the process is stopped for 5 of every 8.3 ms, and for 40 of every 250 ms | 64 / 160 | 40 / 115 |
+| A real overload, 9 µs per packet: MB/s | 135 | 131 |
+| The receiver and all gateways are stopped for 300 ms: worst-second p99 | 953 | 958 |
+
+So the order of the grants, and not a false overload, sets the cost of a single stall in the simulator.
+
+Three alternating pairs on real sockets, at a load average of 70 on 32 cores and with a low priority, had a p99 of 7 to 13 s for both builds. The emulator was
+starved too, so they rank nothing.

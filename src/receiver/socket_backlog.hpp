@@ -1,0 +1,40 @@
+// Measures how far an I/O thread is behind its sockets. See journal/scheduling-delay.md.
+#pragma once
+
+#include <algorithm>
+#include <utility>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// A backlog lasts while each read leaves datagrams for the next one. Its wait is bounded by the
+/// CPU time that the thread has spent on it, so time in which the thread did not run is no load.
+class SocketBacklog {
+ public:
+  void add_cpu_time(Duration duration) { cpu_time_ += duration; }
+
+  /// Returns how long a datagram that is read at `now` had waited when the previous read left it in
+  /// the socket.
+  Duration record_read(Instant now, Instant arrival_time) {
+    if (now != read_time_) {
+      previous_read_time_ = std::exchange(read_time_, now);
+    }
+    if (arrival_time >= previous_read_time_) {
+      cpu_time_ = {};
+      return {};
+    }
+    return std::min({previous_read_time_ - arrival_time, cpu_time_, kMaxWait});
+  }
+
+ private:
+  static constexpr Duration kMaxWait = 1s;
+
+  /// The times of the two latest batches of datagrams.
+  Instant read_time_;
+  Instant previous_read_time_;
+  /// Since the last datagram that no earlier read had left in the socket.
+  Duration cpu_time_{};
+};
+
+}  // namespace pullwire
