@@ -201,12 +201,13 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   IntervalSet ambiguous;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     compared_sequences_.insert(ranges[index].sequences);
+    // A message whose fingerprint is destroyed takes any verdict, which must then prove nothing.
+    const bool is_destroyed =
+        ranges[index].value != 0 && !confirmed.contains(ranges[index].sequences.end - 1);
     if (origins[index] == Origin::own) {
       proven_sequences_.insert(ranges[index].sequences);
       flag_untransmitted_messages(ranges[index].sequences);
-    } else if (origins[index] == Origin::foreign || ranges[index].is_truncated ||
-               ranges[index].value != 0) {
-      // A message whose fingerprint is destroyed takes any verdict, which must then prove nothing.
+    } else if (origins[index] == Origin::foreign || ranges[index].is_truncated || is_destroyed) {
       ambiguous.insert(ranges[index].sequences);
     }
   }
