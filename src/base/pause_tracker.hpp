@@ -18,15 +18,18 @@ class PauseTracker {
   }
 
   /// Returns the length that pauses have reached in three different seconds of the last minute. A
-  /// single pause is a fault, and predicts no further one.
+  /// single pause is usually a fault, so it counts only half, and only until others could follow.
   Duration get_recurring_pause(Instant now) const {
-    const std::int64_t first_second = now.time_since_epoch() / 1s - kSecondCount;
     std::array<Duration, kSecondCount> pauses{};
-    std::ranges::transform(maxima_, pauses.begin(), [&](const Maximum& maximum) {
-      return maximum.second > first_second ? maximum.pause : Duration();
-    });
+    Duration latest_pause{};
+    for (std::size_t index = 0; index < maxima_.size(); ++index) {
+      const auto [second, pause] = maxima_[index];
+      const std::int64_t age = now.time_since_epoch() / 1s - second;
+      pauses[index] = age < kSecondCount ? pause : Duration();
+      latest_pause = std::max(latest_pause, age <= kRank ? pause : Duration());
+    }
     std::ranges::nth_element(pauses, pauses.begin() + kRank, std::greater());
-    return pauses[kRank];
+    return std::max(pauses[kRank], latest_pause / 2);
   }
 
  private:

@@ -12,31 +12,36 @@ constexpr std::size_t kMaxOutlierCount = 3;
 constexpr int kPeakHoldFactor = 4;
 constexpr Duration kMaxPeakHoldTime = 30s;
 
+/// Returns the wait that `rank` others of `waits` reach or exceed, or 0. Empties `waits`.
+Duration take_wait(std::vector<Duration>& waits, std::size_t rank) {
+  waits.resize(std::max(waits.size(), rank + 1));
+  std::ranges::nth_element(waits, waits.begin() + static_cast<std::ptrdiff_t>(rank),
+                           std::greater());
+  const Duration wait = waits[rank];
+  waits.clear();
+  return wait;
+}
+
 }  // namespace
 
-Duration DelayReporter::select_wait(std::size_t rank) {
-  if (rank >= waits_.size()) {
-    return {};
-  }
-  std::ranges::nth_element(waits_, waits_.begin() + static_cast<std::ptrdiff_t>(rank),
-                           std::greater());
-  return waits_[rank];
+Duration DelayReporter::update_peak(Instant now, std::vector<Sample>& peaks, Duration wait) {
+  std::erase_if(peaks,
+                [&](const Sample& peak) { return peak.expiry_time < now || peak.wait <= wait; });
+  peaks.push_back(
+      {wait, now + std::clamp(kPeakHoldFactor * wait, kMinPeakHoldTime, kMaxPeakHoldTime)});
+  return peaks.front().wait;
 }
 
 void DelayReporter::finish_interval(Instant now) {
-  const Duration median = select_wait(std::max(waits_.size() / 2, kMaxOutlierCount));
-  std::erase_if(medians_, [&](const Sample& sample) { return sample.expiry_time < now; });
-  medians_.push_back({median, now + kLastingWaitPeriod});
+  const std::size_t count = waits_.size();
+  const Duration median = take_wait(waits_, std::max(count / 2, kMaxOutlierCount));
+  std::erase_if(medians_, [&](const Sample& sample) { return sample.expiry_time <= now; });
+  // A median holds until the next one, also through a pause of the thread.
+  medians_.back().expiry_time = now + kLastingWaitPeriod;
+  medians_.push_back({median, kNever});
   report_.lasting_wait = std::ranges::min(medians_, {}, &Sample::wait).wait;
-
-  const Duration peak = select_wait(waits_.size() / 10);
-  std::erase_if(peaks_, [&](const Sample& sample) {
-    return sample.expiry_time < now || sample.wait <= peak;
-  });
-  peaks_.push_back(
-      {peak, now + std::clamp(kPeakHoldFactor * peak, kMinPeakHoldTime, kMaxPeakHoldTime)});
-  report_.peak_wait = peaks_.front().wait;
-  waits_.clear();
+  report_.peak_median_wait = update_peak(now, median_peaks_, median);
+  report_.peak_wait = update_peak(now, peaks_, take_wait(receiver_waits_, count / 10));
 
   pauses_.add_pause(now, std::exchange(max_pause_, {}));
   report_.recurring_pause = pauses_.get_recurring_pause(now);

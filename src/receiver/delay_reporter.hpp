@@ -13,11 +13,16 @@ class DelayReporter {
   /// Takes how long a datagram or a timer has waited for the thread.
   void add_pause(Duration pause) { max_pause_ = std::max(max_pause_, pause); }
   /// Takes the longest wait of one connection that has had a message in the current interval.
-  void add_wait(Duration wait) { waits_.push_back(wait); }
+  /// `receiver_wait` omits what may be due to the sender's uplinks.
+  void add_wait(Duration wait, Duration receiver_wait) {
+    waits_.push_back(wait);
+    receiver_waits_.push_back(receiver_wait);
+  }
   void record_outcome(Instant now) { outcome_time_ = now; }
   /// Ends the interval, and starts the next one.
   void finish_interval(Instant now);
 
+  Duration get_lasting_wait() const { return report_.lasting_wait; }
   DelayReport make_report(Instant now, double link_rate) const;
 
  private:
@@ -27,14 +32,16 @@ class DelayReporter {
     Instant expiry_time;
   };
 
-  /// Returns the wait that `rank` other connections of the interval reach or exceed, or 0.
-  Duration select_wait(std::size_t rank);
+  /// Adds `wait` to `peaks`, and returns their maximum.
+  static Duration update_peak(Instant now, std::vector<Sample>& peaks, Duration wait);
 
   std::vector<Duration> waits_;
+  std::vector<Duration> receiver_waits_;
   Duration max_pause_{};
   Instant outcome_time_ = Instant::min();
 
-  std::vector<Sample> medians_;
+  std::vector<Sample> medians_{{.expiry_time = kNever}};
+  std::vector<Sample> median_peaks_;
   std::vector<Sample> peaks_;
   PauseTracker pauses_;
   /// As of the latest interval.

@@ -12,12 +12,18 @@ inline constexpr Duration kLastingWaitPeriod = 500ms;
 /// `DelayReport::peak_wait` does not fall for at least this long after a rise.
 inline constexpr Duration kMinPeakHoldTime = 2s;
 
-/// A message waits for link credit while the receiver's link limits its sender, and for its outcome
-/// once it has arrived. A wait by the application's choice does not count.
+/// A receiver whose lasting wait reaches this tells its idle senders too.
+inline constexpr Duration kSlowWait = 150ms;
+
+/// A connection's wait is the longest of its messages': until they have arrived, and from then
+/// until their outcomes. A wait by the application's choice does not count. The statistics are over
+/// the connections that have messages, so one sender's slow uplink or stuck message does not show.
 struct DelayReport {
-  /// The lasting wait of at least half of the connections that have messages.
+  /// The minimum of the median wait in the last kLastingWaitPeriod, and its recent maximum.
   Duration lasting_wait{};
-  /// The recent maximum of the wait that a tenth of those connections reach.
+  Duration peak_median_wait{};
+  /// The recent maximum of the wait that a tenth of the connections reach. It counts a wait for
+  /// the arrival only while the receiver's link limits the sender.
   Duration peak_wait{};
   /// Since the latest outcome.
   Duration idle_time{};

@@ -66,10 +66,32 @@ TEST_F(ResetRecoveryTest, RestartedReceiverWithANewStoreCostsOnlyTheLease) {
   const Duration session_time =
       measure_time_until([&] { return get_statistics().packets_received != 0; });
   expect_all_delivered_once(kQuietTime + 1s);
-  const Duration lease_wait = reset_time + kQuietTime - session_time;
+  const Duration lease_wait = kQuietTime - session_time;
   EXPECT_GT(session_time, reset_time + kRoundTripTime);
-  EXPECT_GT(get_max_latency(), reset_time + kQuietTime);
+  EXPECT_GT(get_max_latency(), kQuietTime + kRoundTripTime);
   EXPECT_LT(get_max_latency() - lease_wait, 12 * kRoundTripTime);
+}
+
+TEST_F(ResetRecoveryTest, DowntimeCountsTowardTheLease) {
+  add_gateways(1, {make_path(20ms, 100)});
+  start_world();
+  world_->kill_receiver(0);
+  send_messages(0, 1, 100);
+  world_->run_for(2100ms);
+  world_->start_receiver(0);
+  expect_all_delivered_once(1s);
+}
+
+TEST_F(ResetRecoveryTest, SenderThatHearsNoAnswerDoesNotRenewTheLease) {
+  add_gateways(1, {make_path(20ms, 100)});
+  add_event(lab::EventKind::cut_path, 1100ms, 5s).direction = lab::CutDirection::down;
+  start_world();
+  get_receiver().access_behavior().is_receiving = false;
+  send_messages(0, 1, 100);
+  world_->run_for(2400ms);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(10ms);
+  EXPECT_EQ(get_messages()[0].flagged_count, 1U);
 }
 
 }  // namespace

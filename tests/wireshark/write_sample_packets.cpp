@@ -69,7 +69,8 @@ void print_sender_frames(PacketPrinter& printer) {
                                   .reply_path = 7,
                                   .unsent_age = microseconds(13),
                                   .unscheduled_target = 14,
-                                  .burst_counts = {16, 15}});
+                                  .burst_counts = {16, 15},
+                                  .overdue_time = microseconds(17)});
   printer.print_frame(
       ConnectionStatusFrame{.connection_id = 3,
                             .outcome_index = 9,
@@ -118,7 +119,7 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .max_burst = 14,
                                   .unscheduled_limit = 15,
                                   .is_sender_reverted = true,
-                                  .delays = {16ms, 17ms, 18ms, 19ms, 20 * 64_KiB},
+                                  .delays = {16ms, 27ms, 17ms, 18ms, 19ms, 20 * 64_KiB},
                                   .store = {true, 22ms, 21ms}});
   IntervalSet kept_sequences;
   kept_sequences.insert({11, 15});

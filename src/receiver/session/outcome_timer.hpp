@@ -34,15 +34,6 @@ class OutcomeTimer {
                     oldest_ ? std::optional(now - oldest_->time) : std::nullopt);
   }
 
-  /// The time before `now` does not count.
-  void restart_waits(Instant now) {
-    for (std::optional<Sample>* sample : {&oldest_, &newest_}) {
-      if (*sample) {
-        (*sample)->time = now;
-      }
-    }
-  }
-
  private:
   struct Sample {
     Instant time;

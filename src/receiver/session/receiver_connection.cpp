@@ -11,6 +11,7 @@ constexpr std::size_t kFramesPerEntryCount = 512;
 constexpr std::size_t kMinSyncedWriteCount = 64;
 /// A cancelled message also counts as acked, until its sender has synced the cancellation.
 constexpr Duration kFalseAckTimeout = 5s;
+constexpr Duration kMaxStatusAge = 5 * kMaxPollInterval;
 
 }  // namespace
 
@@ -27,6 +28,7 @@ ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, Recei
       reported_count_(reported_.count_values()),
       reassembly_(context, *record_, std::move(accepted.done)),
       admission_(now, context, sender_, reassembly_),
+      wait_start_time_(now),
       status_time_(now),
       completed_sequence_(request.confirmed.find_absent(0)) {
   sender_.connections.push_back(this);
@@ -313,13 +315,25 @@ bool ReceiverConnection::is_throttled(Instant now) const {
          record_->is_held() || record_->waits_for_retry(now);
 }
 
-void ReceiverConnection::report_wait(Instant now, std::optional<Duration> credit_wait) {
-  const std::optional<Duration> wait = std::max(outcome_timer_.take_wait(now), credit_wait);
-  if (wait && is_throttled(now)) {
-    outcome_timer_.restart_waits(now);
-  } else if (wait) {
-    context_.delay_reporter.add_wait(*wait);
+void ReceiverConnection::report_wait(Instant now, bool is_congested) {
+  const std::optional<Duration> outcome_wait = outcome_timer_.take_wait(now);
+  // The last status of a sender that has died stays for long.
+  const bool is_oldest_pending = status_.limiter != Limiter::none &&
+                                 now < status_time_ + kMaxStatusAge &&
+                                 !reported_.contains(status_.completed_sequence);
+  if (!outcome_wait && !is_oldest_pending) {
+    return;
   }
+  if (is_throttled(now)) {
+    wait_start_time_ = now;
+    return;
+  }
+  const Duration max_wait = now - wait_start_time_;
+  const Duration receiver_wait = std::min(outcome_wait.value_or(Duration()), max_wait);
+  const Duration oldest_age =
+      status_.oldest_age + (is_oldest_pending ? now - status_time_ : Duration());
+  const Duration wait = std::clamp(oldest_age, receiver_wait, max_wait);
+  context_.delay_reporter.add_wait(wait, is_congested ? wait : receiver_wait);
 }
 
 ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {

@@ -46,6 +46,7 @@ class ReceiverConnection {
   std::optional<Instant> take_echoed_pull_time(const ConnectionStatusFrame& status);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
   /// `earliest_arrival` is when the status would have arrived with the session's shortest delay.
+  /// `extension` applies to a sender with one address, and may be negative.
   void extend_lease(Instant expiry, Instant earliest_arrival, Duration extension);
   /// Returns whether the sender has all outcomes of an attach that has deferred others.
   bool needs_further_attach() const { return status_.outcome_index >= reattach_outcome_index_; }
@@ -66,9 +67,9 @@ class ReceiverConnection {
   ConnectionWindowFrame make_window(Instant now);
   bool has_waiting_unordered() const { return status_.has_waiting_unordered; }
 
-  /// Adds the longest wait since the previous call to the shard's DelayReport. `credit_wait` is
-  /// that of the session.
-  void report_wait(Instant now, std::optional<Duration> credit_wait);
+  /// Adds the longest wait since the previous call to the shard's DelayReport. See
+  /// `SessionCredit::is_congested`.
+  void report_wait(Instant now, bool is_congested);
 
   ConnectionStatistics get_statistics(Instant now) const;
 
@@ -105,6 +106,8 @@ class ReceiverConnection {
   Admission admission_;
   OutcomeLog outcome_log_;
   OutcomeTimer outcome_timer_;
+  /// The attach, or the latest time at which the application throttled the connection.
+  Instant wait_start_time_;
   std::uint64_t reattach_outcome_index_ = UINT64_MAX;
   /// No run from `timed_outcome_index_` on was sent before `timed_outcome_time_`.
   std::uint64_t timed_outcome_index_ = 0;

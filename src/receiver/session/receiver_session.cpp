@@ -162,7 +162,7 @@ void ReceiverSession::update_clocks(Instant arrival_time) {
   for (const ConnectionStatusFrame& frame : packet.connection_statuses) {
     if (ReceiverConnection* connection = connections_.find_connection(frame.connection_id)) {
       connection->extend_lease(expiry, arrival_time - lease_.get_excess_delay(),
-                               frame.lease_extension);
+                               frame.lease_extension - status.overdue_time);
     }
   }
 }
@@ -371,11 +371,12 @@ Status ReceiverSession::run_checks(Instant now) {
       connections_.check_progress(now, receive_time_, credit_.get_limit()) ||
       window_.store.is_failing != context_.store_availability.is_failing();
   handle_memory_release();
-  // The demand of a sender that has died is never met.
-  const auto credit_wait =
-      now < receive_time_ + kActiveTime ? credit_.get_credit_wait(now) : std::nullopt;
   for (const auto& connection : connections_) {
-    connection->report_wait(now, credit_wait);
+    connection->report_wait(now, credit_.is_congested());
+  }
+  if (context_.delay_reporter.get_lasting_wait() >= kSlowWait &&
+      window_.delays.lasting_wait < kSlowWait && !connections_.empty()) {
+    schedule_control(now);
   }
   if (status_.number != 0 &&
       (is_window_outdated ||

@@ -96,9 +96,7 @@ void SessionCredit::add_delay_sample(const PathDelay::Sample& sample) {
 void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
   has_status_ = true;
   spent_ = status.spent;
-  if (std::exchange(backlog_, status.backlog) == 0) {
-    backlog_start_time_ = now;
-  }
+  backlog_ = status.backlog;
   unscheduled_target_ = status.unscheduled_target;
   unscheduled_.handle_counts(status.burst_counts);
   rate_ = status.rate != 0 ? static_cast<double>(status.rate) : kUnmeasuredRate;
@@ -110,14 +108,6 @@ void SessionCredit::handle_status(Instant now, const StatusFrame& status) {
     min_round_trip_time_.add_sample(now, 4 * std::min(former_minimum, kMaxRoundTripTime));
   }
   min_round_trip_time_.add_sample(now, status.round_trip_time);
-}
-
-std::optional<Duration> SessionCredit::get_credit_wait(Instant now) const {
-  if (!is_congested_ || get_target() <= ledger_.get_limit()) {
-    return std::nullopt;
-  }
-  // The bytes of a connection that has moved here are older than their wait at this receiver.
-  return now - std::max(unsent_time_, backlog_start_time_);
 }
 
 void SessionCredit::add_admitted_bytes(std::uint64_t bytes) {

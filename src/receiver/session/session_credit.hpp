@@ -24,8 +24,8 @@ class SessionCredit {
     return !has_offer() && make_offer().credit + get_unscheduled_cap() != 0;
   }
 
-  /// Returns how long the sender's oldest unsent byte has waited for a congested link, or nothing.
-  std::optional<Duration> get_credit_wait(Instant now) const;
+  /// Returns whether the sender waits for credit that the link, and not its own rate, limits.
+  bool is_congested() const { return is_congested_ && get_target() > ledger_.get_limit(); }
 
   /// Returns false if the sender has spent credit that it never had. `session_start` is the zero of
   /// the session clock.
@@ -85,8 +85,6 @@ class SessionCredit {
   double rate_ = kUnmeasuredRate;
   Duration round_trip_time_{};
   Instant unsent_time_;
-  /// The first of the latest statuses that all had a backlog.
-  Instant backlog_start_time_;
   std::uint8_t reply_path_ = 0;
   WindowedMinimum min_round_trip_time_;
   Duration latest_queue_delay_{};

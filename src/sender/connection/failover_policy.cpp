@@ -11,11 +11,13 @@ constexpr Duration kMaxSuspicionTime = 3s;
 constexpr int kPauseFactor = 4;
 constexpr std::uint32_t kMaxSilenceExponent = 4;
 
-/// A connection moves after a lasting wait of this length plus a jitter, if the wait at another
-/// receiver is `kSlowWaitFactor` times shorter.
+/// A connection may move after a lasting wait of this length plus a jitter.
 constexpr Duration kMinSlowWait = 100ms;
-constexpr Duration kSlowWaitJitter = 50ms;
-constexpr int kSlowWaitFactor = 4;
+constexpr Duration kSlowWaitJitter = kSlowWait - kMinSlowWait;
+/// The target's peak wait must be this many times shorter than the connection's own wait, or than
+/// the median at its receiver, which varies less.
+constexpr int kOwnWaitFactor = 4;
+constexpr int kMedianWaitFactor = 2;
 /// An idle receiver has not shown that it is fast, and all may wait for their common store.
 constexpr Duration kMinWaitForIdleReceiver = 5s;
 /// A report that favours a move counts for this long, or for a part of the wait if that is longer.
@@ -32,9 +34,14 @@ constexpr std::uint32_t kMaxReturnExponent = 5;
 /// this backoff.
 constexpr std::uint32_t kSlowReturnExponent = 3;
 
-/// Returns the wait that `receiver` has recently imposed, on this sender or on others.
+/// Returns the wait that `receiver` has recently imposed on its senders.
 Duration get_peak_wait(const ReceiverState& receiver) {
-  return std::max(receiver.delays.peak_wait, receiver.connection_wait);
+  return std::max(receiver.delays.peak_wait, receiver.delays.peak_median_wait);
+}
+
+/// Returns whether `size` bytes take less than `max_wait`, at `rate` bytes per second after `wait`.
+bool is_shorter(Duration wait, std::uint64_t size, double rate, Duration max_wait) {
+  return static_cast<double>(size) < to_seconds(max_wait - wait) * std::max(rate, 1.0);
 }
 
 }  // namespace
@@ -60,22 +67,41 @@ std::uint32_t FailoverPolicy::count_repeated_moves(Instant now) const {
   return static_cast<std::uint32_t>((remaining + kMoveBackoffTime - 1ns) / kMoveBackoffTime);
 }
 
-Duration FailoverPolicy::get_lasting_wait(Instant now, const PendingMessages& messages,
-                                          const DelayReport& delays) const {
-  if (!messages.is_waiting) {
-    return {};
-  }
-  const std::uint32_t factor = 1U << count_repeated_moves(now);
+Duration FailoverPolicy::get_own_wait(Instant now, const PendingMessages& messages,
+                                      const ReceiverState& receiver) const {
   // A pause of the receiver's host delays every message, and then ends.
-  const Duration period =
-      std::max(kLastingWaitPeriod * factor, get_suspicion_time(delays.recurring_pause));
-  const Duration wait = std::max(messages.wait - period, delays.lasting_wait);
-  return wait >= std::max(min_slow_wait_ * factor, delays.recurring_pause) ? wait : Duration();
+  const Duration wait =
+      messages.wait - std::max(kLastingWaitPeriod * (1U << count_repeated_moves(now)),
+                               get_suspicion_time(receiver.delays.recurring_pause));
+  return wait >= get_min_wait(now, receiver) ? wait : Duration();
+}
+
+Duration FailoverPolicy::get_median_wait(Instant now, const ReceiverState& receiver) const {
+  const Duration wait = receiver.delays.lasting_wait;
+  return receiver.report_time >= now - kLastingWaitPeriod && wait >= get_min_wait(now, receiver)
+             ? wait
+             : Duration();
+}
+
+Duration FailoverPolicy::get_min_wait(Instant now, const ReceiverState& receiver) const {
+  return std::max(min_slow_wait_ * (1U << count_repeated_moves(now)),
+                  receiver.delays.recurring_pause);
+}
+
+Duration FailoverPolicy::get_lasting_wait(Instant now, const PendingMessages& messages,
+                                          const ReceiverState& receiver) const {
+  return messages.is_active
+             ? std::max(get_own_wait(now, messages, receiver), get_median_wait(now, receiver))
+             : Duration();
+}
+
+bool FailoverPolicy::is_contended(const DelayReport& delays) {
+  return std::max(delays.peak_wait, delays.peak_median_wait) >= kMinSlowWait;
 }
 
 bool FailoverPolicy::is_receiver_slow(Instant now, const PendingMessages& messages,
-                                      const DelayReport& delays) const {
-  return get_lasting_wait(now, messages, delays) != Duration();
+                                      const ReceiverState& receiver) const {
+  return get_lasting_wait(now, messages, receiver) != Duration();
 }
 
 bool FailoverPolicy::may_move_message(Instant now, const PendingMessages& messages,
@@ -92,8 +118,8 @@ FailoverPolicy::Offer FailoverPolicy::compare_offer(Instant now, const PendingMe
                                                     std::span<const ReceiverState> receivers,
                                                     std::size_t index) const {
   const ReceiverState& target = receivers[index];
-  const Duration lasting_wait =
-      get_lasting_wait(now, messages, receivers[messages.receiver_index].delays);
+  const ReceiverState& source = receivers[messages.receiver_index];
+  const Duration lasting_wait = get_lasting_wait(now, messages, source);
   if (lasting_wait == Duration() || index == messages.receiver_index || !target.is_answering ||
       !target.has_working_store || !may_move_message(now, messages, index)) {
     return Offer::no_shorter_wait;
@@ -102,15 +128,25 @@ FailoverPolicy::Offer FailoverPolicy::compare_offer(Instant now, const PendingMe
     return Offer::unknown;
   }
   // A backlog or a large message would wait for the link of any receiver.
-  const double transfer_seconds = static_cast<double>(messages.transfer_size) /
-                                  std::max(static_cast<double>(target.delays.link_rate), 1.0);
-  if (kSlowWaitFactor * (to_seconds(get_peak_wait(target)) + transfer_seconds) >
-      to_seconds(lasting_wait)) {
+  const auto link_rate = static_cast<double>(target.delays.link_rate);
+  const bool has_shorter_median =
+      is_shorter(get_peak_wait(target), messages.transfer_size, link_rate,
+                 get_median_wait(now, source) / kMedianWaitFactor);
+  // The own wait may be due to the own uplinks or messages, which the target would not change. The
+  // uplinks of other senders do not concern a message that has arrived.
+  const Duration target_wait =
+      std::max(target.connection_wait,
+               messages.transfer_size != 0 ? get_peak_wait(target) : target.delays.peak_wait);
+  if (!has_shorter_median &&
+      !is_shorter(target_wait, messages.transfer_size, std::min(link_rate, target.uplink_rate),
+                  get_own_wait(now, messages, source) / kOwnWaitFactor)) {
     return Offer::no_shorter_wait;
   }
-  const Duration wait = std::max(messages.wait, lasting_wait + kLastingWaitPeriod);
+  // The median may be the senders' own transfers, which show nothing about an idle receiver.
+  const Duration wait =
+      std::max(messages.wait, std::min(lasting_wait, source.delays.peak_wait) + kLastingWaitPeriod);
   const Duration report_age = now - target.report_time;
-  if (report_age > std::max(kMinReportLifetime, wait / kSlowWaitFactor)) {
+  if (report_age > std::max(kMinReportLifetime, wait / kOwnWaitFactor)) {
     return Offer::unknown;
   }
   return target.delays.idle_time + report_age <= wait / 2 || wait >= kMinWaitForIdleReceiver
@@ -135,13 +171,14 @@ FailoverDecision FailoverPolicy::decide_move(Instant now, const PendingMessages&
 }
 
 void FailoverPolicy::record_move(Instant now, const PendingMessages& messages,
-                                 std::size_t target_index, std::uint64_t sequence) {
-  SlowMove move{sequence, {messages.receiver_index, target_index}, now, kRepeatedMoveDelay};
+                                 std::size_t target_index, std::optional<std::uint64_t> sequence) {
+  SlowMove move{
+      sequence.value_or(0), {messages.receiver_index, target_index}, now, kRepeatedMoveDelay};
   if (messages.has_moved_message) {
     move.receiver_indexes = slow_move_->receiver_indexes;
     move.delay = 2 * slow_move_->delay;
   }
-  slow_move_ = move;
+  slow_move_ = sequence ? std::optional(move) : std::nullopt;
   if (messages.receiver_index != 0) {
     move_backoff_end_time_ =
         now + kMoveBackoffTime * std::min(count_repeated_moves(now) + 1, kMaxMoveExponent);

@@ -24,15 +24,17 @@ struct ReceiverState {
   Instant report_time = Instant::min();
   /// The longest wait of the sender's own connections there.
   Duration connection_wait{};
+  /// Bytes per second that the sender's uplinks can offer it.
+  double uplink_rate = 0;
 };
 
 /// The messages of a connection that is transmitting.
 struct PendingMessages {
   /// The receiver that has the connection. The primary has the index 0.
   std::size_t receiver_index = 0;
-  /// Whether a stored message has no outcome, other than by the application's choice.
-  bool is_waiting = false;
-  /// The bytes of all such messages, or 0 once the first has arrived.
+  /// Whether there are messages or have just been some, and the application does not throttle them.
+  bool is_active = false;
+  /// The bytes of the stored messages, or 0 unless the first is being transferred.
   std::uint64_t transfer_size = 0;
   /// See WaitMeter.
   Duration wait{};
@@ -77,15 +79,18 @@ class FailoverPolicy {
   void record_silence() { ++silence_count_; }
   void record_progress() { silence_count_ = 0; }
 
+  /// Returns whether other senders wait for a receiver too, so that a wait for the transfer is not
+  /// due to the own uplinks.
+  static bool is_contended(const DelayReport& delays);
   /// Returns false if `decide_move` would stay whatever the other receivers offer.
   bool is_receiver_slow(Instant now, const PendingMessages& messages,
-                        const DelayReport& delays) const;
+                        const ReceiverState& receiver) const;
   /// `receivers` are those of the connection, in the order of preference.
   FailoverDecision decide_move(Instant now, const PendingMessages& messages,
                                std::span<const ReceiverState> receivers) const;
-  /// The connection has begun an `Action::move`, for which the message `sequence` has waited.
+  /// The connection has begun an `Action::move`. `sequence` is the message that has waited, if any.
   void record_move(Instant now, const PendingMessages& messages, std::size_t target_index,
-                   std::uint64_t sequence);
+                   std::optional<std::uint64_t> sequence);
   /// Returns the `sequence` of the latest move, unless a failover may have undone it.
   std::optional<std::uint64_t> get_moved_sequence() const {
     return slow_move_ ? std::optional(slow_move_->sequence) : std::nullopt;
@@ -117,9 +122,15 @@ class FailoverPolicy {
 
   /// Counts the recent moves that did not start at the primary.
   std::uint32_t count_repeated_moves(Instant now) const;
-  /// Returns the wait that has lasted at the current receiver, or 0 if it is too short for a move.
+  /// Returns the shortest lasting wait at `receiver` that can cause a move.
+  Duration get_min_wait(Instant now, const ReceiverState& receiver) const;
+  /// These return the lasting wait of the connection, that of its receiver's median connection, and
+  /// the longer of the two. They return 0 instead of less than `get_min_wait`.
+  Duration get_own_wait(Instant now, const PendingMessages& messages,
+                        const ReceiverState& receiver) const;
+  Duration get_median_wait(Instant now, const ReceiverState& receiver) const;
   Duration get_lasting_wait(Instant now, const PendingMessages& messages,
-                            const DelayReport& delays) const;
+                            const ReceiverState& receiver) const;
   bool may_move_message(Instant now, const PendingMessages& messages, std::size_t index) const;
   Offer compare_offer(Instant now, const PendingMessages& messages,
                       std::span<const ReceiverState> receivers, std::size_t index) const;

@@ -17,6 +17,9 @@ constexpr Duration kAttachTimeout = 20s;
 constexpr Duration kMaxAttachDeferral = 3s;
 /// The first resolution of a name may take this long before the lack of an address is an error.
 constexpr Duration kResolutionTimeout = 500ms;
+/// After a refusal, a handshake uses the backup uplinks only if the others are silent for this
+/// long.
+constexpr Duration kBackupHandshakeDelay = 1s;
 /// Covers the time between a connection's detach and its next attach.
 constexpr Duration kUnusedSessionTimeout = 5s;
 
@@ -43,7 +46,8 @@ ReceiverState ReceiverEndpoint::get_state(Instant now) const {
       .is_answering = session_->is_answering(),
       .has_working_store = store_monitor_.get_recovery_time() <= now - kStoreRecoverySpread,
       .delays = session_->get_delays(),
-      .report_time = receive_time_};
+      .report_time = receive_time_,
+      .uplink_rate = session_->get_paths().get_offered_rate()};
   for (const Attachment* attachment : attachments_) {
     state.connection_wait = std::max(state.connection_wait, attachment->wait_meter.get_wait(now));
   }
@@ -67,10 +71,12 @@ std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
       }
     }
   }
-  std::ranges::stable_partition(routes, [&](const Route& route) {
-    return !context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
-  });
+  std::ranges::stable_partition(routes, [&](const Route& route) { return !is_backup(route); });
   return routes;
+}
+
+bool ReceiverEndpoint::is_backup(const Route& route) const {
+  return context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
 }
 
 bool ReceiverEndpoint::has_tcp_uplinks() const {
@@ -89,10 +95,14 @@ void ReceiverEndpoint::update_routes(Instant now) {
     session_->set_routes(now, tcp_fallback_ ? tcp_fallback_->select_routes(routes) : routes);
   }
   if (handshake_) {
-    handshake_->attachment->id.reset();
-    handshake_->attachment->start_time = now;
-    handshake_.reset();
+    restart_handshake(now);
   }
+}
+
+void ReceiverEndpoint::restart_handshake(Instant now) {
+  handshake_->attachment->id.reset();
+  handshake_->attachment->start_time = now;
+  handshake_.reset();
 }
 
 void ReceiverEndpoint::add_attachment(Attachment& attachment) {
@@ -125,12 +135,14 @@ bool ReceiverEndpoint::has_attached_connection() const {
 }
 
 void ReceiverEndpoint::end_session(Instant now, const Error& error) {
+  const Instant lease_time = session_->get_lease_time();
   session_.reset();
   receive_time_ = Instant::min();
   store_monitor_ = {};
   for (Attachment* attachment : std::vector(attachments_)) {
     if (attachment->id || attachment->needs_handshake) {
       attachment->was_unanswered = error.code == ErrorCode::timeout;
+      attachment->lease_time = lease_time;
       end_attachment(now, *attachment, error);
     }
   }
@@ -290,6 +302,10 @@ void ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   if (routes.empty()) {
     return;
   }
+  // A refusal can last for months, and a backup uplink may be metered.
+  const bool omits_backups =
+      std::exchange(was_refused_, false) && !is_backup(routes.front()) &&
+      std::erase_if(routes, [&](const Route& route) { return is_backup(route); }) != 0;
   if (has_tcp_uplinks()) {
     for (const Route& route : std::vector(routes)) {
       routes.push_back(select_transport(route, true));
@@ -300,7 +316,7 @@ void ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   handshake_ = {
       context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
                                           encode_handshake_request({attachment.make_request()})),
-      &attachment};
+      &attachment, omits_backups ? now + kBackupHandshakeDelay : kNever};
 }
 
 void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result) {
@@ -312,6 +328,7 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   if (attach_reply && !reply->session) {
     attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
   }
+  was_refused_ = !attach_reply && !(result && is_backup(result->peer.route));
   if (result && !attach_reply) {
     handshake_->client->report_refusal();
   }
@@ -428,6 +445,13 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
       finish_handshake(now, std::move(*result));
       return now;
     }
+    const Instant backup_time =
+        handshake_->client->has_response() ? kNever : handshake_->backup_time;
+    if (now >= backup_time) {
+      restart_handshake(now);
+      return now;
+    }
+    deadline = std::min(deadline, backup_time);
   }
   if (close_packets_.get_byte_count() != 0) {
     output.move_datagrams(close_packets_);

@@ -59,10 +59,13 @@ class ReceiverEndpoint {
   struct Handshake {
     std::unique_ptr<ClientHandshake> client;
     Attachment* attachment;
+    /// When it starts again with the backup uplinks, unless it has an answer.
+    Instant backup_time = kNever;
   };
 
   /// Returns up to `max_count` UDP routes, those to the session's address first.
   std::vector<Route> list_routes(std::size_t max_count) const;
+  bool is_backup(const Route& route) const;
   bool has_tcp_uplinks() const;
   void handle_packet(Instant now, const ReceiverPacket& packet);
   void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
@@ -75,6 +78,7 @@ class ReceiverEndpoint {
   /// Sends the requests that are due in the session. Returns when it should next be called.
   Instant start_attaches(Instant now);
   void start_handshake(Instant now, Attachment& attachment);
+  void restart_handshake(Instant now);
   void finish_handshake(Instant now, Result<CompletedHandshake> result);
   /// These return when they should next be called.
   Instant check_session(Instant now);
@@ -87,6 +91,8 @@ class ReceiverEndpoint {
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
   bool has_failed_attach_ = false;
+  /// Whether the latest handshake was refused, other than over a backup uplink.
+  bool was_refused_ = false;
   ResponseTimeout response_timeout_;
 
   /// Both exist only for `Attachment::needs_handshake`.

@@ -13,6 +13,9 @@ constexpr Duration kRefusalBackoff = 100ms;
 constexpr Duration kStoreReportDelay = 400ms;
 constexpr std::uint32_t kMaxBackoffExponent = 5;
 constexpr std::uint32_t kMaxFencedExponent = 7;
+/// A connection whose latest outcome is older does not leave a slow receiver before its next
+/// message.
+constexpr Duration kActiveTime = 5s;
 /// Nothing of the connection is handed over during a drain.
 constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kForcedDrainTimeout = 150ms;
@@ -441,8 +444,13 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
   const bool is_receiver_closed = error.code == ErrorCode::closed &&
                                   error.message.find(kReceiverClosedText) != std::string::npos;
   if (state_ != State::paused && !is_receiver_closed && ledger_.count_pending_messages() != 0) {
+    // A reverted sender does not know when its discarded run last renewed the lease.
+    const Instant lease_time = attachment_->reverted_end == RevertedEnd::none
+                                   ? std::min(now, attachment_->lease_time)
+                                   : now;
     address_move_time_ =
-        failover_time_ + kSingleAddressLeaseMargin + history_.get_lease_extension();
+        std::max(address_move_time_, lease_time + kFailoverQuietTime + kSingleAddressLeaseMargin +
+                                         history_.get_lease_extension());
   }
   const bool was_stable = now >= attachment_->start_time + FailoverPolicy::kStableAttachmentTime;
   if (receiver_index_ == 0 && was_stable) {
@@ -472,14 +480,15 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
 
 PendingMessages SenderConnection::get_pending_messages(Instant now) {
   SendQueue& queue = ledger_.get_queue();
-  const std::uint64_t first_sequence = queue.get_first_sequence();
   const std::optional<std::uint64_t> moved_sequence = policy_.get_moved_sequence();
   return {.receiver_index = receiver_index_,
-          .is_waiting = queue.has_stored_messages() && !queue.is_throttled(),
-          .transfer_size = queue.is_acked(first_sequence)
+          .is_active = (queue.has_stored_messages() ||
+                        attachment_->wait_meter.get_outcome_time() > now - kActiveTime) &&
+                       !queue.is_throttled(),
+          .transfer_size = attachment_->connection->get_limiter(Limiter::uplink) != Limiter::uplink
                                ? 0
                                : queue.get_position(queue.get_stored_sequence()) -
-                                     queue.get_position(first_sequence),
+                                     queue.get_position(queue.get_first_sequence()),
           .wait = attachment_->wait_meter.get_wait(now),
           .has_moved_message =
               moved_sequence &&
@@ -499,20 +508,25 @@ bool SenderConnection::sample_wait(Instant now) {
   if (!is_transmitting()) {
     return false;
   }
-  attachment_->wait_meter.add_sample(now, *attachment_->connection,
-                                     endpoints_[receiver_index_]->get_session()->is_congested());
-  return ledger_.get_queue().has_stored_messages();
+  const SenderSession& session = *endpoints_[receiver_index_]->get_session();
+  attachment_->wait_meter.add_sample(
+      now, *attachment_->connection,
+      session.is_congested() || FailoverPolicy::is_contended(session.get_delays()));
+  return ledger_.get_queue().has_stored_messages() ||
+         (session.get_delays().lasting_wait >= kSlowWait && is_receiver_slow(now));
+}
+
+bool SenderConnection::is_receiver_slow(Instant now) {
+  return policy_.is_receiver_slow(now, get_pending_messages(now),
+                                  endpoints_[receiver_index_]->get_state(now));
 }
 
 bool SenderConnection::check_wait(Instant now) {
-  if (!is_transmitting()) {
+  if (!is_transmitting() || !is_receiver_slow(now)) {
     return false;
   }
-  const PendingMessages messages = get_pending_messages(now);
-  if (policy_.is_receiver_slow(now, messages,
-                               endpoints_[receiver_index_]->get_session()->get_delays())) {
-    apply_decision(now, policy_.decide_move(now, messages, list_receiver_states(now)));
-  }
+  apply_decision(now,
+                 policy_.decide_move(now, get_pending_messages(now), list_receiver_states(now)));
   return state_ == State::draining;
 }
 
@@ -524,9 +538,11 @@ void SenderConnection::apply_decision(Instant now, const FailoverDecision& decis
       continue;
     }
     if (decision.action == Action::move) {
+      const SendQueue& queue = ledger_.get_queue();
+      const std::uint64_t sequence =
+          std::max(attachment_->wait_meter.get_waiting_sequence(), queue.get_first_sequence());
       policy_.record_move(now, get_pending_messages(now), index,
-                          std::max(attachment_->wait_meter.get_waiting_sequence(),
-                                   ledger_.get_queue().get_first_sequence()));
+                          queue.has_stored_messages() ? std::optional(sequence) : std::nullopt);
     }
     begin_drain(now, index, decision.action == Action::move);
   }

@@ -32,7 +32,7 @@ class SenderConnection {
     return attachment_ ? attachment_->connection : nullptr;
   }
 
-  /// For a group, at regular intervals. Returns whether it is transmitting stored messages.
+  /// For a group, at regular intervals. Returns whether `check_wait` and a next sample are needed.
   bool sample_wait(Instant now);
   /// Follows `sample_wait`. Returns whether it has begun to leave a slow receiver.
   bool check_wait(Instant now);
@@ -94,6 +94,7 @@ class SenderConnection {
   /// These are the inputs of `policy_`.
   PendingMessages get_pending_messages(Instant now);
   std::vector<ReceiverState> list_receiver_states(Instant now) const;
+  bool is_receiver_slow(Instant now);
   void apply_decision(Instant now, const FailoverDecision& decision);
   void begin_drain(Instant now, std::size_t target_index, bool is_forced);
   Duration draw_jitter(Duration maximum);

@@ -5,12 +5,12 @@
 
 namespace pullwire {
 
-/// A wait begins when the receiver has all of a message, refuses to admit it, or limits it by its
-/// own link, so a backlog behind an uplink does not count. It ends with any outcome of that message
+/// A wait begins when the receiver has all of a message, refuses to admit it, or has a congested
+/// link, so a backlog behind an uplink does not count. It ends with any outcome of that message
 /// or a later one, so neither does one unordered message that others overtake.
 class WaitMeter {
  public:
-  /// The resolution of the wait is the interval of these calls. `is_congested` is the session's.
+  /// The resolution of the wait is the interval of these calls.
   void add_sample(Instant now, const AttachedConnection& connection, bool is_congested);
   void record_outcome(Instant now, std::uint64_t end_sequence);
 

@@ -25,6 +25,9 @@ class SenderSession {
   /// Includes the delay that an overloaded receiver has announced.
   Duration get_ack_delay() const { return state_.get_ack_delay(); }
   Instant get_start_time() const { return start_time_; }
+  /// Returns the latest time from which the receiver may count the lease of a sender with one
+  /// address. An attach renews that lease too.
+  Instant get_lease_time() const { return std::max(writer_.get_lease_time(), receive_time_); }
   ConnectionSet& get_connections() { return state_.connections; }
   /// Returns false once every path has timed out since its last ack.
   bool is_answering() const {

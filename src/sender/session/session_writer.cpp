@@ -29,6 +29,9 @@ void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& 
 
 void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe) {
   const PathSet& paths = state_.paths;
+  const Instant answer_time =
+      std::min(now, unanswered_time_) + paths.get_round_trip_time() + state_.get_ack_delay();
+  lease_time_ = std::max(lease_time_, std::min(now, answer_time));
   status_ = {.number = status_.number + 1,
              .timestamp = now - start_time_,
              .spent = state_.credit.get_spent(),
@@ -38,7 +41,8 @@ void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe)
              .round_trip_time = paths.get_round_trip_time(),
              .reply_path = paths.get_reply_path().get_index(),
              .unsent_age = state_.connections.get_unsent_age(now),
-             .unscheduled_target = state_.unscheduled.get_target()};
+             .unscheduled_target = state_.unscheduled.get_target(),
+             .overdue_time = now - lease_time_};
   for (const auto& path : paths) {
     status_.burst_counts.exposed += path->get_exposure().get_counts().exposed;
     status_.burst_counts.displaced += path->get_exposure().get_counts().displaced;

@@ -38,6 +38,9 @@ class SessionWriter {
   /// Returns when the first packet since `mark_answered` was sent, or kNever.
   Instant get_unanswered_time() const { return unanswered_time_; }
   void mark_answered() { unanswered_time_ = kNever; }
+  /// Returns the latest time from which a status has renewed the lease of a sender with one
+  /// address.
+  Instant get_lease_time() const { return lease_time_; }
 
  private:
   Instant start_time_;
@@ -50,6 +53,7 @@ class SessionWriter {
   bool is_repeat_due_ = false;
   Instant send_time_;
   Instant unanswered_time_ = kNever;
+  Instant lease_time_ = start_time_;
 };
 
 }  // namespace pullwire

@@ -1,0 +1,148 @@
+// Which member serves the connections of many gateways while members are slow or pause.
+#include <random>
+
+#include "tests/sim/world_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+constexpr std::uint32_t kGatewayCount = 12;
+constexpr std::uint32_t kMemberCount = 3;
+
+class MemberChoiceTest : public WorldTest {
+ protected:
+  MemberChoiceTest() {
+    add_gateways(kGatewayCount, {make_path(20ms, 100)});
+    config_.scenario.aggregators.count = kMemberCount;
+    config_.scenario.aggregators.group = true;
+    config_.receipt_mode = ReceiptMode::transaction;
+    config_.has_one_database = true;
+  }
+
+  /// Sends on connections that are drawn at random, each at a mean `interval`.
+  void run_load(Duration duration, Duration interval, std::uint32_t size = 2_KiB) {
+    const std::uint32_t member_count = config_.scenario.aggregators.count;
+    const Duration step = interval / (kGatewayCount * member_count);
+    for (Duration time{}; time < duration; time += step) {
+      ObservedSender& sender = get_sender(random_() % kGatewayCount);
+      sender.send_message(
+          {.size = size, .aggregator = static_cast<std::uint32_t>(random_() % member_count)});
+      world_->run_for(step);
+    }
+  }
+
+  /// Pauses member 0 for `pause`, and lets it run for the rest of a second.
+  void run_load_with_pause(Duration pause) {
+    get_receiver().get_host().get_process().pause();
+    run_load(pause, 200ms);
+    get_receiver().get_host().get_process().resume();
+    run_load(1s - pause, 200ms);
+  }
+
+  void set_link_rate(Duration at, Duration length, double mbit) {
+    lab::Event& event = add_event(lab::EventKind::set_link, at, length);
+    event.aggregators = {0};
+    event.bits_per_second = mbit * 1e6;
+  }
+
+  std::uint32_t count_moves() {
+    std::uint32_t count = 0;
+    for (ObservedSender& sender : world_->get_senders()) {
+      count += sender.get_event_count(EventKind::disconnected);
+    }
+    return count;
+  }
+
+  /// Returns the latency that `fraction` of the messages from `first_index` on do not exceed.
+  Duration get_latency_quantile(std::size_t first_index, double fraction) const {
+    std::vector<Duration> latencies;
+    for (const MessageHistory& message : std::span(get_messages()).subspan(first_index)) {
+      latencies.push_back(message.outcome_time.value_or(1h) - message.accept_time);
+    }
+    std::ranges::sort(latencies);
+    return latencies.at(
+        static_cast<std::size_t>(fraction * static_cast<double>(latencies.size() - 1)));
+  }
+
+  std::size_t count_connections(std::size_t member) {
+    return get_receiver(member).get_host().collect_statistics(true).connections.size();
+  }
+
+  std::mt19937 random_{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp): tests are seeded.
+};
+
+TEST_F(MemberChoiceTest, MemberWithADegradedLinkLosesItsLoadAndGetsItBack) {
+  config_.scenario.aggregators.link_bits_per_second = 40e6;
+  config_.scenario.aggregators.link_buffer_bytes = 128_KiB;
+  set_link_rate(3s, 8s, 4);
+  start_world();
+  run_load(4s, 100ms, 16_KiB);
+  const std::size_t first_index = get_messages().size();
+  run_load(6s, 100ms, 16_KiB);
+  world_->finish_work(30s);
+  EXPECT_LT(get_max_latency(), 3s);
+  EXPECT_LT(get_latency_quantile(first_index, 0.9), 200ms);
+  // A connection may try one return.
+  EXPECT_LE(count_moves(), 3 * kGatewayCount);
+  run_load(40s, 1s);
+  EXPECT_EQ(count_connections(0), kGatewayCount);
+}
+
+TEST_F(MemberChoiceTest, MemberWithASlowApplicationLosesConnectionsWhoseOwnWaitIsShort) {
+  start_world();
+  get_receiver().access_behavior().hold_time = {300ms, 300ms};
+  run_load(2s, 200ms);
+  const std::size_t first_index = get_messages().size();
+  run_load(4s, 200ms);
+  world_->finish_work(5s);
+  EXPECT_LT(get_latency_quantile(first_index, 0.9), 200ms);
+  EXPECT_LE(count_moves(), kGatewayCount);
+}
+
+TEST_F(MemberChoiceTest, SlowTransactionsAtEveryMemberMoveNothing) {
+  start_world();
+  for (std::uint32_t member = 0; member < kMemberCount; ++member) {
+    ConsumerBehavior& behavior = get_receiver(member).access_behavior();
+    behavior.batch_size = 1000;
+    behavior.batch_interval = 5s + member * 700ms;
+  }
+  run_load(8s, 1s);
+  const std::uint32_t initial_count = count_moves();
+  run_load(60s, 1s);
+  world_->finish_work(30s);
+  EXPECT_EQ(count_moves(), initial_count);
+}
+
+TEST_F(MemberChoiceTest, LoadThatFitsNoMemberDoesNotOscillate) {
+  config_.scenario.aggregators.count = 2;
+  config_.scenario.aggregators.link_bits_per_second = 20e6;
+  config_.scenario.aggregators.link_buffer_bytes = 128_KiB;
+  set_link_rate(3s, 40s, 4);
+  start_world();
+  run_load(42s, 130ms, 16_KiB);
+  EXPECT_LE(count_moves(), 4 * kGatewayCount);
+}
+
+TEST_F(MemberChoiceTest, MemberWhosePausesGrowIsNotTakenForDead) {
+  start_world();
+  for (Duration pause = 30ms; pause < 700ms; pause = pause * 5 / 4) {
+    run_load_with_pause(pause);
+  }
+  expect_all_delivered_once(1s);
+  EXPECT_EQ(count_moves(), 0U);
+}
+
+TEST_F(MemberChoiceTest, SinglePauseDoesNotDelayALaterFailover) {
+  start_world();
+  run_load_with_pause(900ms);
+  run_load(10s, 200ms);
+  ASSERT_EQ(count_connections(0), kGatewayCount);
+  const std::size_t first_index = get_messages().size();
+  world_->kill_receiver(0);
+  run_load(2s, 200ms);
+  world_->finish_work(5s);
+  EXPECT_LT(get_latency_quantile(first_index, 1), 300ms);
+}
+
+}  // namespace
+}  // namespace pullwire::sim
