@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "store/backends/memory_receipts.hpp"
+#include "store/receipts/claims.hpp"
 #include "store/receipts/store_requests.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
@@ -23,9 +24,8 @@ ConnectionRow* find_owned_row(CachedRow& cached, const Ownership& ownership,
 
 /// If this fails, the next attach reports the damage, the other name or the lost receipts.
 bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const StreamWrite& write) {
-  const auto* row = cached.find_content<StreamRow>();
-  return row != nullptr && row->outbox_name == key.outbox_name &&
-         (row->sender_name == key.sender_name || row->sender_name.empty()) &&
+  const StreamRow* row = find_own_stream(cached, key);
+  return row != nullptr &&
          write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
 }
 
@@ -40,13 +40,8 @@ bool has_lost_verdict(RowCache& cache, const CheckOperation& operation) {
   });
 }
 
-/// `cache` may be null if the stream has its index row.
-void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey& key,
-                        const StreamWrite& write) {
-  // A row is written even if it is only read: that commit makes what was read durable.
-  auto& row = cached.change_content<StreamRow>();
+void add_verdicts(StreamRow& row, const StreamWrite& write) {
   StreamReceipts& receipts = row.receipts;
-  const bool has_index_row = receipts.settled_end != 0;
   for (const auto& [run, last_tag, max_tag, earlier_tags] : write.entries) {
     const IntervalSet added = receipts.add_run(run);
     if (added.empty()) {
@@ -76,6 +71,16 @@ void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey&
   for (const auto& [sequences, fingerprint] : write.fingerprints) {
     row.fingerprints.add_messages(sequences, fingerprint);
   }
+}
+
+/// `cache` may be null if the stream has its index row.
+void apply_stream_write(RowCache* cache, CachedRow& cached, const ConnectionKey& key,
+                        const StreamWrite& write) {
+  // A row is written even if it is only read: that commit makes what was read durable.
+  auto& row = cached.change_content<StreamRow>();
+  StreamReceipts& receipts = row.receipts;
+  const bool has_index_row = receipts.settled_end != 0;
+  add_verdicts(row, write);
   if (!has_index_row && receipts.settled_end != 0) {
     cache->create_row(make_index_key(key, row.index, write.stream_id), IndexRow());
   }
@@ -148,23 +153,25 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_dura
   return result;
 }
 
-ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
-                        const Receipt& receipt, const ConnectionKey& key,
-                        CachedRow& cached_connection, CachedRow& stream) {
+StreamWrite convert_to_write(const Receipt& receipt) {
   // The predecessor of an extended receipt is not known here. The receiver has checked it.
   const bool is_extended = receipt.sequences.begin != receipt.fingerprint.sequence;
   const MessageFingerprint fingerprint{receipt.fingerprint.value,
                                        is_extended ? 0 : receipt.fingerprint.previous_value};
-  const StreamWrite write{.stream_id = receipt.stream_id,
-                          .first_sequence = receipt.first_sequence,
-                          .min_watermark = receipt.min_watermark,
-                          .entries = {{{receipt.sequences, receipt.verdict, receipt.rejection_code,
-                                        receipt.rejection_reason},
-                                       receipt.tag}},
-                          .fingerprints = {{receipt.sequences, fingerprint}}};
-  const ConnectionRow* connection =
-      find_owned_row(cached_connection, receipt.ownership, transaction.get_incarnation());
-  if (connection == nullptr || connection->drained_sequences ||
+  return {.stream_id = receipt.stream_id,
+          .first_sequence = receipt.first_sequence,
+          .min_watermark = receipt.min_watermark,
+          .entries = {{{receipt.sequences, receipt.verdict, receipt.rejection_code,
+                        receipt.rejection_reason},
+                       receipt.tag}},
+          .fingerprints = {{receipt.sequences, fingerprint}}};
+}
+
+ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
+                        const Receipt& receipt, const ConnectionKey& key,
+                        CachedRow& cached_connection, CachedRow& stream) {
+  const StreamWrite write = convert_to_write(receipt);
+  if (!accepts_claims(cached_connection, receipt.ownership, transaction.get_incarnation()) ||
       !is_stream_writable(stream, key, write)) {
     return ClaimResult::fenced;
   }
@@ -257,6 +264,22 @@ std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
 }
 
 }  // namespace
+
+bool accepts_claims(CachedRow& connection, const Ownership& ownership, std::uint64_t incarnation) {
+  const ConnectionRow* row = find_owned_row(connection, ownership, incarnation);
+  return row != nullptr && !row->drained_sequences;
+}
+
+StreamRow* find_own_stream(CachedRow& stream, const ConnectionKey& key) {
+  auto* row = stream.find_content<StreamRow>();
+  const bool is_own = row != nullptr && row->outbox_name == key.outbox_name &&
+                      (row->sender_name == key.sender_name || row->sender_name.empty());
+  return is_own ? row : nullptr;
+}
+
+void add_claim(StreamRow& row, const Receipt& receipt) {
+  add_verdicts(row, convert_to_write(receipt));
+}
 
 Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
                                                 std::span<const WriteOperation> operations) {
