@@ -76,17 +76,32 @@ void BatchTransaction::call_apply(const Dialect& dialect, const ApplyFunction& a
   if (!applied) {
     keep_error(applied.error());
   }
+  inserts_.flush_rows();
   rows_.queue_statement({dialect.end_apply});
 }
 
 void BatchTransaction::queue_statement(std::string_view text, Row parameters) {
-  if (text.find('\0') != std::string_view::npos) {
+  inserts_.flush_rows();
+  append_statement({std::string(text), std::move(parameters)});
+}
+
+void BatchTransaction::queue_insert(std::string_view text, Row parameters) {
+  if (connection_.has_array_parameters()) {
+    inserts_.add_row(text, std::move(parameters));
+  } else {
+    queue_statement(text, std::move(parameters));
+  }
+}
+
+void BatchTransaction::append_statement(Statement statement) {
+  if (statement.text.find('\0') != std::string::npos) {
     keep_error({ErrorCode::invalid_argument, "the text of a statement has a NUL character"});
   }
-  rows_.queue_statement({std::string(text), std::move(parameters)});
+  rows_.queue_statement(std::move(statement));
 }
 
 Result<std::vector<Row>> BatchTransaction::run_statements() {
+  inserts_.flush_rows();
   if (error_) {
     return *error_;
   }

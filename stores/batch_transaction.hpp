@@ -1,6 +1,7 @@
 // The transaction that a consumer's `apply` gets, from the claims of a batch to its commit.
 #pragma once
 
+#include "insert_joiner.hpp"
 #include "pending_message.hpp"
 #include "sql_transaction.hpp"
 
@@ -38,6 +39,9 @@ class BatchTransaction final : public Transaction {
  private:
   void call_apply(const Dialect& dialect, const ApplyFunction& apply);
   void queue_statement(std::string_view text, Row parameters) override;
+  void queue_insert(std::string_view text, Row parameters) override;
+  /// Queues a statement of the application, without flushing `inserts_`.
+  void append_statement(Statement statement);
   Result<std::vector<Row>> run_statements() override;
   void keep_statement_error(const Status& status);
   std::optional<std::size_t> find_index(const Message& message);
@@ -48,6 +52,9 @@ class BatchTransaction final : public Transaction {
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
   std::span<Receipt> receipts_;
+  /// A message fails for good only when it is alone, and then its rows are never reordered.
+  InsertJoiner inserts_{std::bind_front(&BatchTransaction::append_statement, this),
+                        batch_.size() > 1};
   bool has_replies_ = false;
   std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
   std::optional<Error> error_;

@@ -19,8 +19,10 @@ namespace pullwire::c_api {
 namespace {
 
 sql::Row read_values(const pullwire_value* values, std::size_t count) {
+  const auto source = read_array(values, count, "parameters");
   sql::Row row;
-  for (const pullwire_value& value : read_array(values, count, "parameters")) {
+  row.reserve(source.size());
+  for (const pullwire_value& value : source) {
     const auto type = std::bit_cast<unsigned>(value.type);
     if (type == PULLWIRE_VALUE_NULL) {
       row.emplace_back();
@@ -86,6 +88,7 @@ ConsumerOptions convert_options(const pullwire_consumer_options& source) {
     options.apply = [source](sql::Transaction& transaction,
                              std::span<const Message* const> messages) {
       std::vector<pullwire_message> converted;
+      converted.reserve(messages.size());
       std::vector<HeaderStorage> storage(messages.size());
       for (const Message* message : messages) {
         converted.push_back(convert_message(*message, storage[converted.size()]));
@@ -180,6 +183,16 @@ pullwire_status pullwire_transaction_execute(pullwire_transaction* transaction, 
     dereference(transaction, "transaction")
         .transaction.queue_statement(read_string(text, "text"),
                                      read_values(parameters, parameter_count));
+  });
+}
+
+pullwire_status pullwire_transaction_insert_row(pullwire_transaction* transaction, const char* text,
+                                                const pullwire_value* parameters,
+                                                size_t parameter_count) {
+  return call_in_transaction(transaction, [&] {
+    dereference(transaction, "transaction")
+        .transaction.queue_insert(read_string(text, "text"),
+                                  read_values(parameters, parameter_count));
   });
 }
 

@@ -24,10 +24,11 @@ constexpr const char* kCountSubmission = R"(
 
 pullwire::Status insert_batches(pullwire::sql::Transaction& transaction,
                                 std::span<const pullwire::Message* const> messages) {
-  // These statements share one round trip. If a key exists, its message comes again, alone.
+  // These rows share one round trip. If a key exists, its message comes again, alone.
   if (messages.size() > 1) {
     for (const pullwire::Message* message : messages) {
-      transaction.execute(kInsertBatch, message->sender_name(), message->tag(), message->payload());
+      transaction.insert_row(kInsertBatch, message->sender_name(), message->tag(),
+                             message->payload());
     }
     return {};
   }

@@ -11,8 +11,8 @@ int main() {
   }
   const auto apply = [](pullwire::sql::Transaction& transaction, auto messages) {
     for (const pullwire::Message* message : messages) {
-      transaction.execute("INSERT INTO batches VALUES ($1, $2, $3)", message->sender_name(),
-                          message->tag(), message->payload());
+      transaction.insert_row("INSERT INTO batches VALUES ($1, $2, $3)", message->sender_name(),
+                             message->tag(), message->payload());
     }
     return pullwire::Status();
   };

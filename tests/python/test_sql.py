@@ -33,9 +33,8 @@ class SqlTest(EndpointCase):
             values = (None, -1, 0.5, "text", b"\0")
             self.assertEqual(transaction.query("SELECT $1, $2, $3, $4, $5", *values), [values])
             for message in messages:
-                transaction.execute(
-                    "INSERT INTO ledger VALUES ($1, $2)", message.tag, message.payload
-                )
+                add_row = transaction.execute if message.tag == 1 else transaction.insert_row
+                add_row("INSERT INTO ledger VALUES ($1, $2)", message.tag, message.payload)
                 if message.tag == 2:
                     transaction.reject(message, 7, "bad")
                 if message.tag == 4:

@@ -62,8 +62,9 @@ pullwire_status apply_messages(void* context, pullwire_transaction* transaction,
         {{.type = PULLWIRE_VALUE_INTEGER, .integer = static_cast<std::int64_t>(message.tag)},
          {.type = PULLWIRE_VALUE_TEXT,
           .bytes = {reinterpret_cast<const char*>(message.payload), message.size}}}};
-    pullwire_transaction_execute(transaction, "INSERT INTO ledger VALUES ($1, $2)", values.data(),
-                                 2);
+    const auto add_row =
+        message.tag == 1 ? pullwire_transaction_execute : pullwire_transaction_insert_row;
+    add_row(transaction, "INSERT INTO ledger VALUES ($1, $2)", values.data(), 2);
     if (message.tag == 2) {
       pullwire_transaction_reject(transaction, index, 7, "bad", 3);
     } else if (message.tag == 5) {

@@ -77,6 +77,10 @@ class PythonTransaction {
     get_transaction().queue_statement(text, read_parameters(parameters));
   }
 
+  void insert_row(const std::string& text, const py::args& parameters) {
+    get_transaction().queue_insert(text, read_parameters(parameters));
+  }
+
   py::list query(const std::string& text, const py::args& parameters) {
     execute(text, parameters);
     return convert_rows(
@@ -224,6 +228,7 @@ void bind_sql(py::module_& module) {
   });
   py::class_<PythonTransaction, std::shared_ptr<PythonTransaction>>(module, "Transaction")
       .def("execute", &PythonTransaction::execute)
+      .def("insert_row", &PythonTransaction::insert_row)
       .def("query", &PythonTransaction::query)
       .def("set_reply", &PythonTransaction::set_reply, "message"_a, "reply"_a)
       .def("reject", &PythonTransaction::reject, "message"_a, "code"_a, "reason"_a);

@@ -67,6 +67,7 @@ class Consumer(_native.Consumer):
     failing message is alone, which is then retried while the others commit. `schema` runs once.
     `receiver_options` are those of Receiver, without `receipts`. No callback may call `close`.
     A parameter is None, an int from -2**63 to 2**63 - 1, a float, a str or a bytes-like object.
+    Use `Transaction.insert_row` for an INSERT: it lets the rows of a batch share one statement.
     """
 
     def __init__(

@@ -91,10 +91,13 @@ pullwire_status pullwire_consumer_close(pullwire_consumer* consumer, int64_t tim
 void pullwire_consumer_free(pullwire_consumer* consumer);
 
 /* An error of one of the following functions fails the transaction, even if `apply` ignores it.
- * The first two copy their arguments. */
+ * The first three copy their arguments. */
 pullwire_status pullwire_transaction_execute(pullwire_transaction* transaction, const char* text,
                                              const pullwire_value* parameters,
                                              size_t parameter_count);
+pullwire_status pullwire_transaction_insert_row(pullwire_transaction* transaction, const char* text,
+                                                const pullwire_value* parameters,
+                                                size_t parameter_count);
 pullwire_status pullwire_transaction_query(pullwire_transaction* transaction, const char* text,
                                            const pullwire_value* parameters, size_t parameter_count,
                                            void (*handle_row)(void* context,

@@ -1,0 +1,109 @@
+#!/usr/bin/python3
+"""Measures the consumer's CPU time per message, and the database's, through each interface.
+
+One sender saturates one worker, so every batch is full. A consumer program takes CERTIFICATE
+PRIVATE_KEY AUTHORITY DATABASE MAX_BATCH_SIZE METHOD SCHEMA STATEMENT, and prints its address.
+DATABASE is a connection string, or the absolute path of a SQLite file.
+"""
+
+import argparse
+import itertools
+import os
+import sqlite3
+import statistics
+import subprocess
+import sys
+import tempfile
+from contextlib import closing
+from pathlib import Path
+from typing import NamedTuple
+
+from interfaces.compare_interfaces import Benchmark
+from receipts import Server, start_server
+
+SCHEMA = "CREATE TABLE batches (sender TEXT, tag BIGINT, data BYTEA, PRIMARY KEY (sender, tag))"
+STATEMENT = "INSERT INTO batches VALUES ($1, $2, $3)"
+COUNT_QUERY = "SELECT count(*) FROM batches"
+
+
+class Case(NamedTuple):
+    database: str
+    size: int
+    batch_size: int
+    interface: str
+    method: str
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def count_rows(database: str) -> int:
+    if database.startswith("/"):
+        with closing(sqlite3.connect(database)) as connection:
+            return int(connection.execute(COUNT_QUERY).fetchone()[0])
+    return int(subprocess.check_output(["psql", "-XAtc", COUNT_QUERY, database]))
+
+
+def measure_case(benchmark: Benchmark, server: Server, case: Case) -> tuple[float, float, float]:
+    """Returns messages per second, and the consumer's and the server's microseconds per message."""
+    programs = benchmark.command.parent
+    command = {
+        "C++": [str(programs / "consumer-peer-cpp")],
+        "C": [str(programs / "consumer-peer-c")],
+        "Python": [sys.executable, str(Path(__file__).parent / "consumers/python_consumer.py")],
+    }[case.interface]
+    with tempfile.TemporaryDirectory() as directory:
+        database = f"{directory}/db" if case.database == "SQLite" else server.create_database()
+        command += [*map(str, benchmark.list_credentials("receiver")), database]
+        command += [str(case.batch_size), case.method, SCHEMA, STATEMENT]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as consumer:
+            try:
+                assert consumer.stdout
+                address = consumer.stdout.readline().strip()
+                sender = [programs / "interface-peer-cpp", *benchmark.list_credentials("sender")]
+                starts = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
+                arguments = [str(case.size), address, str(benchmark.seconds)]
+                delivered_count = int(subprocess.check_output([*sender, *arguments]))
+                ends = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
+            finally:
+                consumer.kill()
+        row_count = count_rows(database)
+    if not 0 < delivered_count <= row_count:
+        sys.exit(f"{case}: {delivered_count} messages were delivered, and {row_count} rows stored")
+    consumer_time, server_time = ((b - a) * 1e6 / row_count for a, b in zip(starts, ends))
+    return delivered_count / benchmark.seconds, consumer_time, server_time
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--build", type=Path, default=Path("build/release"))
+    parser.add_argument("--seconds", type=int, default=2)
+    parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--databases", nargs="+", default=["PostgreSQL", "SQLite"])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[64])
+    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[8, 512])
+    parser.add_argument("--interfaces", nargs="+", default=["C++", "C", "Python"])
+    parser.add_argument("--methods", nargs="+", default=["execute", "insert_row"])
+    options = parser.parse_args()
+    os.environ["PYTHONPATH"] = str(options.build / "python")
+    axes = options.databases, options.sizes, options.batch_sizes, options.interfaces
+    cases = [Case(*values) for values in itertools.product(*axes, options.methods)]
+    samples: dict[Case, list[tuple[float, float, float]]] = {case: [] for case in cases}
+    with tempfile.TemporaryDirectory() as directory:
+        benchmark = Benchmark(options.build, Path(directory), options.seconds)
+        for _ in range(options.repeats):
+            with start_server() as server:
+                for case in cases:
+                    samples[case].append(measure_case(benchmark, server, case))
+    print("| Database | Size | Batch | Interface | Method | Messages/s | Consumer µs | Server µs |")
+    print("| --- " * 8 + "|")
+    for case, runs in samples.items():
+        rates, *times = zip(*runs)
+        cells = [f"{statistics.median(t):.1f} ({min(t):.1f} to {max(t):.1f})" for t in times]
+        print("|", " | ".join([*map(str, case), f"{statistics.median(rates):,.0f}", *cells]), "|")
+
+
+if __name__ == "__main__":
+    main()
