@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <climits>
 
+#include "base/vector_state.hpp"
+
 namespace pullwire {
 
 std::uint32_t extend_crc32c(std::uint32_t checksum, std::span<const std::byte> bytes) {
@@ -15,6 +17,7 @@ std::uint32_t extend_crc32c(std::uint32_t checksum, std::span<const std::byte> b
     state = crc32_iscsi(data, static_cast<int>(size), state);
     bytes = bytes.subspan(size);
   }
+  clear_upper_vector_state();
   return ~state;
 }
 
