@@ -50,7 +50,8 @@ std::uint32_t select_shard_count(const ReceiverOptions& options) {
   if (options.io_threads != 0) {
     return options.io_threads;
   }
-  const std::uint32_t limit = std::clamp(count_available_cores() / 2, 1U, kMaxIoThreadCount);
+  // The application keeps a third of the cores.
+  const std::uint32_t limit = std::clamp(count_available_cores() * 2 / 3, 1U, kMaxIoThreadCount);
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(
       (get_provisioned_rate(options.link_rate) - 1) / kRatePerIoThread + 1, limit));
 }
