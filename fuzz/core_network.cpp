@@ -412,7 +412,7 @@ void CoreNetwork::rewrite_packet(Bytes& bytes) {
   }
   Bytes body(get_packet_body(bytes).begin(), get_packet_body(bytes).end());
   rewrite_bytes(body);
-  bytes.resize(kPacketHeaderSize + body.size() + kAuthenticationTagSize);
+  bytes.resize(kPacketHeaderSize + body.size() + kPacketTrailerSize);
   ByteWriter writer(bytes);
   write_packet_header(writer, PacketKind::protected_packet, header);
   writer.write_bytes(body);

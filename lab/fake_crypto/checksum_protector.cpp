@@ -41,7 +41,8 @@ Tag compute_tag(std::uint64_t key, std::uint8_t path_index, std::uint64_t packet
 
 void ChecksumProtector::seal_packet(std::uint8_t path_index, std::uint64_t packet_number,
                                     std::span<std::byte> packet) {
-  PW_CHECK(packet.size() >= kPacketHeaderSize + kAuthenticationTagSize);
+  PW_CHECK(packet.size() >= kPacketHeaderSize + kPacketTrailerSize);
+  std::memset(packet.last(kPacketTrailerSize).data(), 0, kNonceSaltSize);
   const Tag tag =
       compute_tag(seal_key_, path_index, packet_number, packet.first(packet.size() - sizeof(Tag)));
   std::memcpy(packet.last(sizeof(Tag)).data(), tag.data(), sizeof(Tag));
@@ -49,7 +50,7 @@ void ChecksumProtector::seal_packet(std::uint8_t path_index, std::uint64_t packe
 
 bool ChecksumProtector::open_packet(std::uint8_t path_index, std::uint64_t packet_number,
                                     std::span<std::byte> packet) {
-  if (packet.size() < kPacketHeaderSize + kAuthenticationTagSize) {
+  if (packet.size() < kPacketHeaderSize + kPacketTrailerSize) {
     return false;
   }
   const Tag tag =

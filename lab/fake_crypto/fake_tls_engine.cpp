@@ -16,7 +16,7 @@ constexpr std::size_t kServerFlightSize = 800;
 constexpr std::size_t kClientFlightSize = 600;
 
 // A record has the layout of a protected packet, with the body's size in its header.
-constexpr std::size_t kRecordOverhead = kPacketHeaderSize + kAuthenticationTagSize;
+constexpr std::size_t kRecordOverhead = kPacketHeaderSize + kPacketTrailerSize;
 
 class FakeTlsSession final : public TlsSession {
  public:

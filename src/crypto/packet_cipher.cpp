@@ -50,8 +50,8 @@ bool OpenSslCipher::decrypt_packet(const PacketNonce& nonce, const PacketParts& 
   const ExitGuard guard;
   transform_body(nonce, packet, false);
   int size = 0;
-  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG,
-                             static_cast<int>(packet.tag_size), packet.tag) == 1 &&
+  return EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, kAuthenticationTagSize,
+                             packet.tag) == 1 &&
          EVP_CipherFinal_ex(context_.get(), packet.tag, &size) == 1;
 }
 
@@ -95,7 +95,7 @@ bool IpsecMbAesGcm::decrypt_packet(const PacketNonce& nonce, const PacketParts& 
   get_gcm_functions().decrypt(&key_, &context, packet.body, packet.body, packet.body_size,
                               nonce.data(), packet.header, packet.header_size, expected_tag.data(),
                               expected_tag.size());
-  return CRYPTO_memcmp(expected_tag.data(), packet.tag, packet.tag_size) == 0;
+  return CRYPTO_memcmp(expected_tag.data(), packet.tag, expected_tag.size()) == 0;
 }
 #endif
 

@@ -19,21 +19,21 @@ using PacketNonce = std::array<std::uint8_t, 12>;
 
 /// A packet, split for authenticated encryption in place.
 struct PacketParts {
-  /// `packet` has room for a header and a tag.
+  /// `packet` has room for a header and a trailer.
   explicit PacketParts(std::span<std::byte> packet)
       : header(reinterpret_cast<std::uint8_t*>(packet.data())),
         body(header + kPacketHeaderSize),
-        body_size(packet.size() - kPacketHeaderSize - kAuthenticationTagSize),
-        tag(body + body_size) {}
+        body_size(packet.size() - kPacketHeaderSize - kPacketTrailerSize),
+        salt(body + body_size),
+        tag(salt + kNonceSaltSize) {}
 
   std::uint8_t* header;
   std::uint8_t* body;
   std::size_t body_size;
+  std::uint8_t* salt;
   std::uint8_t* tag;
   /// The size of the associated data at `header`.
   std::size_t header_size = kPacketHeaderSize;
-  /// How many leading bytes of `tag` a decryption compares.
-  std::size_t tag_size = kAuthenticationTagSize;
 };
 
 /// Whether the processor computes AES-GCM in hardware.

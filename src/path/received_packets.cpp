@@ -19,7 +19,7 @@ ReceivedPackets::Duplicate ReceivedPackets::open_duplicate(PacketProtector& prot
                                                            std::span<std::byte> packet) const {
   const std::uint64_t number = expand_truncated(header.truncated_number, expected_number_);
   const Fingerprint& original = fingerprints_[number % fingerprints_.size()];
-  if (packet.size() < kPacketHeaderSize + kAuthenticationTagSize ||
+  if (packet.size() < kPacketHeaderSize + kPacketTrailerSize ||
       (original.number == number && original.tag == read_tag_prefix(packet)) ||
       !protector.open_packet(header.path_index, number, packet)) {
     return Duplicate::ignored;
@@ -32,7 +32,7 @@ std::optional<ReceivedPackets::Arrival> ReceivedPackets::open_packet(PacketProte
                                                                      std::span<std::byte> packet) {
   const std::uint64_t number = expand_truncated(header.truncated_number, expected_number_);
   const Arrival arrival{number >= expected_number_, number != expected_number_};
-  if (packet.size() < kPacketHeaderSize + kAuthenticationTagSize || is_duplicate(header) ||
+  if (packet.size() < kPacketHeaderSize + kPacketTrailerSize || is_duplicate(header) ||
       !protector.open_packet(header.path_index, number, packet)) {
     return std::nullopt;
   }

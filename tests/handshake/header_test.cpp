@@ -42,6 +42,7 @@ class Header : public testing::Test {
     ResetTokenIssuer issuer(server_id);
     issuer.set_secret(credentials.context()->get_reset_secret());
     Bytes packet = build_packet(0);
+    packet.resize(kResetSize + 1);
     TransmitQueue queue;
     EXPECT_TRUE(issuer.queue_reset({{}, packet, {}}, queue));
     EXPECT_LT(queue.get_byte_count(), packet.size());

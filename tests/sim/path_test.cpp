@@ -55,7 +55,7 @@ TEST_F(PathTest, SlowLineCarriesFewBytesOtherThanPayload) {
   start_world();
   send_messages(0, 2, 1_MiB);
   expect_all_delivered_once(20s);
-  EXPECT_LT(get_offered_bytes(0), 2_MiB * 109 / 100);
+  EXPECT_LT(get_offered_bytes(0), 2_MiB * 1094 / 1000);
 }
 
 class CutTest : public WorldTest, public testing::WithParamInterface<lab::CutDirection> {};

@@ -33,7 +33,7 @@ class PacketPrinter {
     write_grease_frame(writer, 0x25);
     write_frame(writer, FrameType::ping);
     writer.write_fixed(FrameType::padding);
-    writer.claim_bytes(kAuthenticationTagSize);
+    writer.claim_bytes(kPacketTrailerSize);
     const auto sealed = std::span(packet).first(writer.get_size());
     protector_->seal_packet(2, number_, sealed);
     fmt::print("{:02x}\n", fmt::join(sealed, ""));

@@ -175,7 +175,7 @@ local function decrypt_gcm(cipher, nonce, header, body, tag)
   local a, b, c = table.unpack(read_words(nonce))
   local hash = compute_ghash(cipher.multiples, pad_block(header) .. pad_block(body)
                              .. write_words({0, #header * 8, 0, #body * 8}))
-  if xor_strings(hash, write_words(encrypt_block(cipher.keys, a, b, c, 1))):sub(1, #tag) ~= tag then
+  if xor_strings(hash, write_words(encrypt_block(cipher.keys, a, b, c, 1))) ~= tag then
     return nil
   end
   local stream = {}

@@ -185,7 +185,7 @@ std::uint32_t DataTransmitter::send_repair_packet(Instant now, AttachedConnectio
        repairs.pop_frame()) {
     const std::size_t size = kPacketHeaderSize + kSpendFrameSize +
                              connection.get_data_prefix_size() + get_header_size(*frame) +
-                             frame->bytes.size() + kAuthenticationTagSize;
+                             frame->bytes.size() + kPacketTrailerSize;
     const auto [credit, is_unscheduled] = choose_allowance(size + kPacketCreditOverhead, true);
     if (size <= get_max_packet_size(path, credit)) {
       PacketBuilder builder = writer_.start_packet(path, size, output);
