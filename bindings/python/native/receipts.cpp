@@ -233,7 +233,11 @@ std::string read_buffer(const py::handle& value, const std::string& name) {
   if (PyObject_CheckBuffer(value.ptr()) == 0) {
     throw py::type_error(name + " must be bytes-like, not " + describe_type(value));
   }
-  return py::bytes(py::module_::import("builtins").attr("bytes")(value));
+  const auto bytes = py::reinterpret_steal<py::bytes>(PyObject_Bytes(value.ptr()));
+  if (!bytes) {
+    throw py::error_already_set();
+  }
+  return bytes;
 }
 
 void check_completed(const char* name, const py::object& result) {

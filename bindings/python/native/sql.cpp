@@ -12,28 +12,38 @@ py::object get_sql_type(const char* name) {
   return py::module_::import("pullwire.sql").attr(name);
 }
 
+sql::Value read_parameter(const py::handle& value, std::size_t number) {
+  const auto get_name = [number] { return "$" + std::to_string(number); };
+  if (value.is_none()) {
+    return {};
+  }
+  if (py::isinstance<py::int_>(value)) {
+    int overflow = 0;
+    const std::int64_t integer = PyLong_AsLongLongAndOverflow(value.ptr(), &overflow);
+    if (overflow != 0) {
+      throw std::overflow_error(get_name() + " is outside the range of BIGINT; pass it as a str");
+    }
+    return integer;
+  }
+  if (py::isinstance<py::float_>(value)) {
+    return value.cast<double>();
+  }
+  if (py::isinstance<py::str>(value)) {
+    return value.cast<std::string>();
+  }
+  if (PyNumber_Check(value.ptr()) != 0 && !py::hasattr(value, "__len__")) {
+    // A NumPy scalar has a buffer, and would be stored as the bytes of its representation.
+    throw py::type_error(get_name() +
+                         " is a number of another type; pass an int, a float or a str");
+  }
+  return sql::Blob{read_buffer(value, get_name())};
+}
+
 sql::Row read_parameters(const py::args& parameters) {
   sql::Row row;
-  const auto get_name = [&] { return "$" + std::to_string(row.size() + 1); };
+  row.reserve(parameters.size());
   for (const py::handle value : parameters) {
-    if (value.is_none()) {
-      row.emplace_back();
-    } else if (py::isinstance<py::int_>(value)) {
-      if (value < py::int_(INT64_MIN) || value > py::int_(INT64_MAX)) {
-        throw std::overflow_error(get_name() + " is outside the range of BIGINT; pass it as a str");
-      }
-      row.emplace_back(value.cast<std::int64_t>());
-    } else if (py::isinstance<py::float_>(value)) {
-      row.emplace_back(value.cast<double>());
-    } else if (py::isinstance<py::str>(value)) {
-      row.emplace_back(value.cast<std::string>());
-    } else if (PyNumber_Check(value.ptr()) != 0 && !py::hasattr(value, "__len__")) {
-      // A NumPy scalar has a buffer, and would be stored as the bytes of its representation.
-      throw py::type_error(get_name() +
-                           " is a number of another type; pass an int, a float or a str");
-    } else {
-      row.emplace_back(sql::Blob{read_buffer(value, get_name())});
-    }
+    row.push_back(read_parameter(value, row.size() + 1));
   }
   return row;
 }
@@ -57,13 +67,65 @@ py::list convert_rows(const std::vector<sql::Row>& rows) {
   return result;
 }
 
-py::object convert_message(const Message& message) {
-  return get_sql_type("BatchMessage")(py::memoryview(py::cast(message.share_payload())),
-                                      convert_id(message.id()), message.sender_name(),
-                                      decode_text(message.connection_name()), message.tag(),
-                                      message.redelivered(), message.ordered(),
-                                      message.delivery_count(), convert_headers(message.headers()));
+/// Takes the new reference that a function of the C API has returned, or throws its exception.
+py::object take_reference(PyObject* object) {
+  if (object == nullptr) {
+    throw py::error_already_set();
+  }
+  return py::reinterpret_steal<py::object>(object);
 }
+
+/// Makes each BatchMessage and its MessageId without their constructors, which are written in
+/// Python and would cost more than the database's insert.
+class MessageConverter {
+ public:
+  py::object convert_message(const Message& message) {
+    if (previous_ == nullptr || previous_->id().stream_id != message.id().stream_id ||
+        previous_->sender_name() != message.sender_name() ||
+        previous_->connection_name() != message.connection_name()) {
+      stream_id_ = convert_id(message.id().stream_id);
+      sender_name_ = py::str(message.sender_name());
+      connection_name_ = decode_text(message.connection_name());
+    }
+    previous_ = &message;
+    const py::tuple id_arguments =
+        py::make_tuple(py::make_tuple(stream_id_, message.id().sequence));
+    // In the order of the fields.
+    const std::array<py::object, 9> values{
+        py::memoryview(py::cast(message.share_payload())),
+        take_reference(PyTuple_Type.tp_new(cast_type(id_type_), id_arguments.ptr(), nullptr)),
+        sender_name_,
+        connection_name_,
+        py::int_(message.tag()),
+        py::bool_(message.redelivered()),
+        py::bool_(message.ordered()),
+        py::int_(message.delivery_count()),
+        convert_headers(message.headers())};
+    py::object result = take_reference(
+        PyBaseObject_Type.tp_new(cast_type(message_type_), py::tuple().ptr(), nullptr));
+    for (std::size_t index = 0; index < values.size(); ++index) {
+      if (PyObject_GenericSetAttr(result.ptr(), field_names_[index].ptr(),
+                                  values.at(index).ptr()) != 0) {
+        throw py::error_already_set();
+      }
+    }
+    return result;
+  }
+
+ private:
+  static PyTypeObject* cast_type(const py::object& type) {
+    return reinterpret_cast<PyTypeObject*>(type.ptr());
+  }
+
+  py::object message_type_ = get_sql_type("BatchMessage");
+  py::object id_type_ = get_type("MessageId");
+  py::tuple field_names_ = message_type_.attr("__match_args__");
+  /// Consecutive messages of one stream share the three objects below.
+  const Message* previous_ = nullptr;
+  py::object stream_id_;
+  py::object sender_name_;
+  py::object connection_name_;
+};
 
 /// The application may keep this object after `apply` has returned, or pass it to another thread.
 class PythonTransaction {
@@ -98,9 +160,10 @@ class PythonTransaction {
 
  private:
   const Message& find_message(const py::object& message) const {
-    const py::object id = message.attr("id");
-    const auto found = std::ranges::find_if(
-        messages_, [&](const Message* other) { return convert_id(other->id()).equal(id); });
+    const auto [stream_id, sequence] =
+        message.attr("id").cast<std::pair<py::bytes, std::uint64_t>>();
+    const auto found =
+        std::ranges::find(messages_, MessageId{read_id(stream_id), sequence}, &Message::id);
     if (found == messages_.end()) {
       throw py::value_error("message is not in this batch");
     }
@@ -129,9 +192,10 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
   const auto handle = std::make_shared<PythonTransaction>(transaction, messages);
   Status status;
   try {
+    MessageConverter converter;
     py::list converted;
     for (const Message* message : messages) {
-      converted.append(convert_message(*message));
+      converted.append(converter.convert_message(*message));
     }
     check_completed("apply", call_function(apply, py::make_tuple(handle, converted)));
   } catch (const py::error_already_set& error) {
@@ -205,7 +269,8 @@ std::shared_ptr<Consumer> open_consumer(const py::object& database, const py::di
   if (!arguments["on_failure"].is_none()) {
     options.handle_failure = [handler = share_object(arguments["on_failure"])](
                                  const Message& message, const Error& error) {
-      call_handler([&] { (*handler)(convert_message(message), convert_error(error)); });
+      call_handler(
+          [&] { (*handler)(MessageConverter().convert_message(message), convert_error(error)); });
     };
   }
   return share_endpoint(open_database(

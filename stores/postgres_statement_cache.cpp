@@ -1,0 +1,91 @@
+#include "postgres_statement_cache.hpp"
+
+#include <strings.h>
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+namespace pullwire::postgres {
+namespace {
+
+/// Further statements are prepared in each pipeline. This bounds the server's memory.
+constexpr std::size_t kMaxStatementCount = 128;
+/// A longer text probably has its values as literals, and never comes again.
+constexpr std::size_t kMaxTextSize = 8_KiB;
+/// A plan that suits a small table can be very slow once that table has grown.
+constexpr std::chrono::seconds kMaxPlanAge{1};
+constexpr std::string_view kUnknownStatementName = "26000";
+/// Only these have a plan. A ROLLBACK thus never depends on a name.
+constexpr std::array<std::string_view, 6> kPlannedCommands{"SELECT", "INSERT", "UPDATE",
+                                                           "DELETE", "MERGE",  "WITH"};
+
+bool is_worth_keeping(const std::string& text) {
+  const char* start = text.c_str() + std::min(text.find_first_not_of(" \t\r\n"), text.size());
+  return text.size() <= kMaxTextSize &&
+         std::ranges::any_of(kPlannedCommands, [&](std::string_view command) {
+           return ::strncasecmp(start, command.data(), command.size()) == 0;
+         });
+}
+
+}  // namespace
+
+StatementCache::Lookup StatementCache::add_statement(const std::string& text,
+                                                     std::span<const Oid> types) {
+  key_.assign(text).push_back('\0');
+  key_.append(reinterpret_cast<const char*>(types.data()), types.size_bytes());
+  auto entry = names_.find(key_);
+  Lookup lookup{.needs_preparation = entry == names_.end() && key_ != unnamed_key_};
+  if (lookup.needs_preparation && is_enabled_ && is_worth_keeping(text) &&
+      names_.size() + retired_names_.size() < kMaxStatementCount) {
+    entry = names_.emplace(key_, "pullwire_" + std::to_string(++name_count_)).first;
+  } else if (lookup.needs_preparation) {
+    unnamed_key_ = key_;
+  }
+  const Names::value_type* named = entry != names_.end() ? &*entry : nullptr;
+  if (lookup.needs_preparation) {
+    pending_results_.push_back({named, true});
+  }
+  pending_results_.push_back({named, false});
+  lookup.name = named != nullptr ? named->second.c_str() : "";
+  return lookup;
+}
+
+void StatementCache::finish_pipeline(std::size_t success_count, std::string_view error_state) {
+  unnamed_key_.clear();
+  std::vector<std::string> erased_keys;
+  for (std::size_t index = success_count; index < pending_results_.size(); ++index) {
+    const auto [entry, is_preparation] = pending_results_[index];
+    // A statement can fail because a table has changed since its preparation.
+    if (entry != nullptr && (is_preparation || index == success_count)) {
+      erased_keys.push_back(entry->first);
+      if (!is_preparation) {
+        retired_names_.push_back(entry->second);
+      }
+    }
+  }
+  pending_results_.clear();
+  for (const std::string& key : erased_keys) {
+    names_.erase(key);
+  }
+  // The application has deallocated them, and may do so in every transaction.
+  if (error_state == kUnknownStatementName) {
+    is_enabled_ = false;
+    names_.clear();
+    retired_names_.clear();
+  }
+}
+
+std::vector<sql::Statement> StatementCache::take_maintenance(Clock::time_point now) {
+  if (!is_enabled_ || now < maintenance_time_ + kMaxPlanAge) {
+    return {};
+  }
+  maintenance_time_ = now;
+  std::vector<sql::Statement> statements{{"DISCARD PLANS"}};
+  for (const std::string& name : std::exchange(retired_names_, {})) {
+    statements.push_back({"DEALLOCATE " + name});
+  }
+  return statements;
+}
+
+}  // namespace pullwire::postgres
