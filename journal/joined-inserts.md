@@ -1,0 +1,41 @@
+# Joined inserts, kept plans and the consumer in each interface
+
+## Problem
+
+The documented consumer ran one statement for each message, and PostgreSQL parsed and planned every statement again in each transaction.
+An earlier prototype had `queue_batch`, for which the application wrote `INSERT ... SELECT unnest($1), ...`.
+
+## The interface
+
+| Option | Verdict |
+| --- | --- |
+| The application writes `unnest` | The text does not run in SQLite, a column of only NULL has no type, and one large batch can exceed the server's limit of 1 GB. |
+| Join consecutive `execute` calls silently | Existing programs would gain, but an `AFTER` trigger would see later rows, so some would store other values. |
+| `insert("table (a, b)", values...)` | It needs no parser, but has no casts. A ledger needs `numeric`, `uuid` and timestamps. |
+| Several tuples in one `VALUES` | Each number of rows and each pattern of NULL is another statement to plan. Not measured. |
+| **`insert_row` with the text of `execute`** | Chosen. A program changes one word, and both databases take the same text. |
+
+`InsertStatement` recognizes one narrow form, and all else runs unchanged, so a text that it does not understand costs only time. Values stay
+parameters. `ON CONFLICT DO UPDATE` is not joined, because it fails if two rows of a statement have the same key.
+
+A message often has rows in two tables, so joining only consecutive calls would join nothing. The tables are therefore filled in the order of
+their first use. That can break a foreign key if the first message has a child without a new parent. The batch is then split as after any
+failure, and a message that is alone is never reordered, so no valid message is rejected.
+
+An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 µs at the server, one run each), so larger arrays would only use memory.
+
+## Kept plans
+
+| Risk | Rule |
+| --- | --- |
+| A pooler gives the session, with its names, to another client. | Statements get names only if the server's process id is the one that the client was told. |
+| A generic plan for a table of one row scans that table when it has grown. The server keeps it until an `ANALYZE`. | `DISCARD PLANS` once a second. |
+| `ALTER TABLE` changes a result's or an inferred parameter's type. | A statement that fails is prepared again. These errors never count against a message. |
+| `apply` runs `DEALLOCATE ALL`. | After the first unknown name, the connection names nothing more. |
+| Texts with literals never repeat. | At most 128 names. |
+
+## Python
+
+A message cost about 10 µs more than in C++. Each one imported a module and ran two constructors that are written in Python, and each
+bytes parameter imported another module. The objects are now filled through the C API, and are still the same dataclass. `set_reply` and `reject`
+converted the ids of the whole batch to find their message, which made a reply to every message quadratic.
