@@ -11,6 +11,7 @@ constexpr std::size_t kMaxOutlierCount = 3;
 /// outlast several such transactions.
 constexpr int kPeakHoldFactor = 4;
 constexpr Duration kMaxPeakHoldTime = 30s;
+constexpr Duration kMinFreezeTime = 1s;
 
 /// Returns the wait that `rank` others of `waits` reach or exceed, or 0. Empties `waits`.
 Duration take_wait(std::vector<Duration>& waits, std::size_t rank) {
@@ -33,15 +34,20 @@ Duration DelayReporter::update_peak(Instant now, std::vector<Sample>& peaks, Dur
 }
 
 void DelayReporter::finish_interval(Instant now) {
+  // A wait that a frozen process has caused must not keep its connections from returning.
+  resume_time_ = max_pause_ >= kMinFreezeTime ? now : resume_time_;
+  const Duration max_wait = now - resume_time_;
   const std::size_t count = waits_.size();
-  const Duration median = take_wait(waits_, std::max(count / 2, kMaxOutlierCount));
+  const Duration median =
+      std::min(take_wait(waits_, std::max(count / 2, kMaxOutlierCount)), max_wait);
   std::erase_if(medians_, [&](const Sample& sample) { return sample.expiry_time <= now; });
   // A median holds until the next one, also through a pause of the thread.
   medians_.back().expiry_time = now + kLastingWaitPeriod;
   medians_.push_back({median, kNever});
   report_.lasting_wait = std::ranges::min(medians_, {}, &Sample::wait).wait;
   report_.peak_median_wait = update_peak(now, median_peaks_, median);
-  report_.peak_wait = update_peak(now, peaks_, take_wait(receiver_waits_, count / 10));
+  report_.peak_wait =
+      update_peak(now, peaks_, std::min(take_wait(receiver_waits_, count / 10), max_wait));
 
   pauses_.add_pause(now, std::exchange(max_pause_, {}));
   report_.recurring_pause = pauses_.get_recurring_pause(now);

@@ -39,6 +39,8 @@ class DelayReporter {
   std::vector<Duration> receiver_waits_;
   Duration max_pause_{};
   Instant outcome_time_ = Instant::min();
+  /// The end of the latest interval with a long pause.
+  Instant resume_time_;
 
   std::vector<Sample> medians_{{.expiry_time = kNever}};
   std::vector<Sample> median_peaks_;

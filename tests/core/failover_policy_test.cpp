@@ -79,6 +79,13 @@ TEST_F(FailoverPolicyTest, BacklogThatWouldWaitForAnyLinkStays) {
   EXPECT_EQ(decide_move().action, Action::stay);
 }
 
+TEST_F(FailoverPolicyTest, LargeMessageStaysLongerThanABacklogOfItsSize) {
+  messages_.transfer_size = 4_MiB;
+  EXPECT_EQ(decide_move().action, Action::move);
+  messages_.first_size = 4_MiB;
+  EXPECT_EQ(decide_move().action, Action::stay);
+}
+
 TEST_F(FailoverPolicyTest, SlowUplinksOfOtherSendersDoNotKeepAnArrivedMessageFromMoving) {
   for (ReceiverState& receiver : receivers_) {
     receiver.delays.lasting_wait = receiver.delays.peak_median_wait = 10s;

@@ -132,6 +132,17 @@ TEST_F(MemberChoiceTest, MemberWhosePausesGrowIsNotTakenForDead) {
   EXPECT_EQ(count_moves(), 0U);
 }
 
+TEST_F(MemberChoiceTest, ConnectionsSoonReturnToAMemberThatWasFrozen) {
+  start_world();
+  get_receiver().access_behavior().hold_time = {50ms, 50ms};
+  run_load(1s, 50ms);
+  get_receiver().get_host().get_process().pause();
+  run_load(8s, 200ms);
+  get_receiver().get_host().get_process().resume();
+  run_load(4s, 200ms);
+  EXPECT_EQ(count_connections(0), kGatewayCount);
+}
+
 TEST_F(MemberChoiceTest, SinglePauseDoesNotDelayALaterFailover) {
   start_world();
   run_load_with_pause(900ms);

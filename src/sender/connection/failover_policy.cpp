@@ -18,6 +18,9 @@ constexpr Duration kSlowWaitJitter = kSlowWait - kMinSlowWait;
 /// the median at its receiver, which varies less.
 constexpr int kOwnWaitFactor = 4;
 constexpr int kMedianWaitFactor = 2;
+/// A move discards what has arrived of the first message, and a busy link has only a part of its
+/// rate to spare. The size of that message therefore counts this many times more.
+constexpr std::uint64_t kRestartPenaltyFactor = 3;
 /// An idle receiver has not shown that it is fast, and all may wait for their common store.
 constexpr Duration kMinWaitForIdleReceiver = 5s;
 /// A report that favours a move counts for this long, or for a part of the wait if that is longer.
@@ -138,7 +141,8 @@ FailoverPolicy::Offer FailoverPolicy::compare_offer(Instant now, const PendingMe
       std::max(target.connection_wait,
                messages.transfer_size != 0 ? get_peak_wait(target) : target.delays.peak_wait);
   if (!has_shorter_median &&
-      !is_shorter(target_wait, messages.transfer_size, std::min(link_rate, target.uplink_rate),
+      !is_shorter(target_wait, messages.transfer_size + kRestartPenaltyFactor * messages.first_size,
+                  std::min(link_rate, target.uplink_rate),
                   get_own_wait(now, messages, source) / kOwnWaitFactor)) {
     return Offer::no_shorter_wait;
   }

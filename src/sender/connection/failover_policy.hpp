@@ -34,8 +34,9 @@ struct PendingMessages {
   std::size_t receiver_index = 0;
   /// Whether there are messages or have just been some, and the application does not throttle them.
   bool is_active = false;
-  /// The bytes of the stored messages, or 0 unless the first is being transferred.
+  /// The bytes of all stored messages and of the first, or 0 unless the first is being transferred.
   std::uint64_t transfer_size = 0;
+  std::uint64_t first_size = 0;
   /// See WaitMeter.
   Duration wait{};
   /// Whether the message that has caused the latest move is among them.

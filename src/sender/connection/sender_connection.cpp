@@ -480,15 +480,17 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
 
 PendingMessages SenderConnection::get_pending_messages(Instant now) {
   SendQueue& queue = ledger_.get_queue();
+  const OutgoingMessage& first = queue.get_message(queue.get_first_sequence());
+  const bool is_in_transfer =
+      attachment_->connection->get_limiter(Limiter::uplink) == Limiter::uplink;
   const std::optional<std::uint64_t> moved_sequence = policy_.get_moved_sequence();
   return {.receiver_index = receiver_index_,
           .is_active = (queue.has_stored_messages() ||
                         attachment_->wait_meter.get_outcome_time() > now - kActiveTime) &&
                        !queue.is_throttled(),
-          .transfer_size = attachment_->connection->get_limiter(Limiter::uplink) != Limiter::uplink
-                               ? 0
-                               : queue.get_position(queue.get_stored_sequence()) -
-                                     queue.get_position(queue.get_first_sequence()),
+          .transfer_size =
+              is_in_transfer ? queue.get_position(queue.get_stored_sequence()) - first.position : 0,
+          .first_size = is_in_transfer ? first.size : 0,
           .wait = attachment_->wait_meter.get_wait(now),
           .has_moved_message =
               moved_sequence &&
