@@ -13,31 +13,11 @@ MessageLedger& get_ledger(Deployment& deployment) {
   return deployment.sender.access_core().get_outbox().get_ledger(0);
 }
 
-void settle_held_messages(Deployment& deployment,
-                          const std::function<bool(std::uint64_t tag)>& is_settled) {
-  for (auto& delivery : deployment.held) {
-    if (is_settled(delivery->tag)) {
-      delivery->settle(Settlement::needs_receipt, Verdict::consumed);
-      deployment.receiver.settle_message(std::move(delivery));
-    }
-  }
-  std::erase(deployment.held, nullptr);
-}
-
 void restore_outbox(Deployment& deployment, const lab::DiskImage& backup) {
   deployment.sender.kill_process();
   deployment.sender.get_disk().restore_snapshot(backup);
   deployment.outcomes.clear();
   ASSERT_TRUE(deployment.sender.start_process());
-}
-
-/// Restarts the receiver on `image`, and returns its former disk.
-lab::DiskImage replace_store(Deployment& deployment, const lab::DiskImage& image) {
-  deployment.receiver.kill_process();
-  lab::DiskImage former_image = deployment.receiver.get_disk().take_snapshot();
-  deployment.receiver.get_disk().restore_snapshot(image);
-  PW_CHECK(deployment.receiver.start_process());
-  return former_image;
 }
 
 /// Calls `function` while the receiver is stopped.

@@ -24,13 +24,7 @@ class TrimmedFingerprintTest : public testing::Test {
   }
 
   void consume_messages(const std::function<bool(std::uint64_t)>& is_selected_tag) {
-    for (auto& delivery : deployment_.held) {
-      if (is_selected_tag(delivery->tag)) {
-        delivery->settle(Settlement::needs_receipt, Verdict::consumed);
-        deployment_.receiver.settle_message(std::move(delivery));
-      }
-    }
-    std::erase(deployment_.held, nullptr);
+    settle_held_messages(deployment_, is_selected_tag);
     deployment_.run_for(200ms);
   }
 

@@ -167,8 +167,13 @@ UniqueId MessageLedger::restart_stream(Instant now, std::uint64_t first_sequence
 }
 
 std::optional<std::uint32_t> MessageLedger::request_fingerprint(std::uint64_t sequence) {
-  return backlog_.contains(sequence) ? requested_fingerprints_[sequence]
-                                     : queue_.get_message(sequence).fingerprint.value;
+  const std::uint32_t value = queue_.get_fingerprint(sequence);
+  // The outbox keeps those of an earlier start's completed messages. Only an ambiguous message
+  // needs it, since the outcome of any other is a proof.
+  const bool is_in_outbox =
+      backlog_.contains(sequence) ||
+      (value == 0 && context_.is_durable && sequence < stored_sequence_ && is_ambiguous(sequence));
+  return is_in_outbox ? requested_fingerprints_[sequence] : value;
 }
 
 Status MessageLedger::check_capacity(std::uint64_t size) {

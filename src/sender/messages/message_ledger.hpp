@@ -73,7 +73,7 @@ class MessageLedger {
   const StreamStart& get_stream(std::uint64_t sequence) const;
   /// Returns the sequences of that stream. Those of the last one end at kMaxCounter.
   SequenceRange get_stream_sequences(std::uint64_t sequence) const;
-  /// Returns the fingerprint of a message, or 0 if it has none or is no longer pending. Returns
+  /// Returns the fingerprint of a message, or 0 if it has none or it was not kept. Returns
   /// nothing until the outbox has read it.
   std::optional<std::uint32_t> request_fingerprint(std::uint64_t sequence);
   void clear_requested_fingerprints() { requested_fingerprints_.clear(); }

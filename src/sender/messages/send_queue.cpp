@@ -85,6 +85,12 @@ const OutgoingMessage& SendQueue::get_message(std::uint64_t sequence) const {
                                                                            : absent_message_;
 }
 
+std::uint32_t SendQueue::get_fingerprint(std::uint64_t sequence) const {
+  const OutgoingMessage& message = get_message(sequence);
+  return &message != &absent_message_ ? message.fingerprint.value
+                                      : compacted_fingerprints_.get_value(sequence);
+}
+
 OutgoingMessage& SendQueue::access_message(std::uint64_t sequence) {
   const std::size_t index = find_index(sequence);
   PW_CHECK(index < messages_.size() && messages_[index].sequence == sequence);
@@ -238,11 +244,16 @@ void SendQueue::mark_completed(std::uint64_t sequence) {
     --completed_count_;
   }
   if (completed_count_ > std::max(kMinCompactedCount, messages_.size() / 2)) {
+    const std::uint64_t first_sequence = messages_.front().sequence;
+    compacted_fingerprints_.erase_chunks(
+        {0, first_sequence}, [=](SequenceRange chunk) { return chunk.end > first_sequence; });
     for (std::size_t count = messages_.size(); count != 0; --count) {
       OutgoingMessage message = std::move(messages_.front());
       messages_.pop_front();
       if (message.state != OutgoingMessage::State::completed) {
         messages_.push_back(std::move(message));
+      } else if (message.sequence < first_sequence + kRetainedFingerprintCount) {
+        compacted_fingerprints_.set_value(message.sequence, message.fingerprint.value);
       }
     }
     completed_count_ = 0;

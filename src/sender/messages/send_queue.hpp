@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/ring_buffer.hpp"
+#include "store/outbox/fingerprint_copies.hpp"
 #include "wire/data_extensions.hpp"
 #include "wire/frames.hpp"
 
@@ -100,6 +101,8 @@ class SendQueue {
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
   const OutgoingMessage& get_message(std::uint64_t sequence) const;
+  /// Returns the fingerprint of a message that the queue holds or has compacted away, or 0.
+  std::uint32_t get_fingerprint(std::uint64_t sequence) const;
   /// Returns the first message in `sequences` that is pending, or null. Any change of the queue
   /// invalidates it.
   OutgoingMessage* find_pending_message(Interval sequences);
@@ -219,6 +222,7 @@ class SendQueue {
   std::size_t completed_count_ = 0;
   /// Where `find_unreported_message` continues.
   mutable std::uint64_t unreported_sequence_ = 0;
+  FingerprintCopies compacted_fingerprints_;
   OutgoingMessage absent_message_{.state = OutgoingMessage::State::completed};
   std::uint64_t stored_sequence_;
   std::uint64_t next_sequence_;

@@ -1,5 +1,5 @@
-// The journal's copies of fingerprints, which outlast the destruction of their messages' records.
-// A receiver may have only a destroyed message's fingerprint as the proof for earlier messages.
+// Copies of fingerprints, which outlast the completion of their messages and the destruction of
+// their records. A receiver may have only such a fingerprint as the proof for earlier messages.
 // See journal/fingerprints.md.
 #pragma once
 
@@ -8,6 +8,10 @@
 #include "store/outbox/outbox_records.hpp"
 
 namespace pullwire {
+
+/// A completed message's fingerprint is kept if it is within this many sequences after the first
+/// pending message. Its outcome replaces the fingerprint only until the receipt store changes.
+inline constexpr std::uint64_t kRetainedFingerprintCount = 65'536;
 
 /// Adds `value` as the fingerprint of `sequence`, which must be above all sequences in `records`.
 void append_fingerprint(std::uint64_t sequence, std::uint32_t value,

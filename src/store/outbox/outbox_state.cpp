@@ -107,9 +107,12 @@ void ConnectionState::apply_record(const LegacyPosition& position) {
 }
 
 void ConnectionState::apply_record(const StoredFingerprints& fingerprints) {
+  const SequenceRange retained = get_retained_sequences();
   std::uint64_t sequence = fingerprints.first_sequence;
   for (const std::uint32_t value : fingerprints.values) {
-    if (value != 0 && find_live_sequence(sequence) == sequence && !residents_.contains(sequence)) {
+    const bool is_needed = (sequence >= retained.begin && sequence < retained.end) ||
+                           find_live_sequence(sequence) == sequence;
+    if (value != 0 && is_needed && !residents_.contains(sequence)) {
       fingerprint_copies_.set_value(sequence, value);
     }
     ++sequence;
@@ -225,12 +228,27 @@ void ConnectionState::erase_outcome(std::uint64_t sequence) {
   }
 }
 
+SequenceRange ConnectionState::get_retained_sequences() const {
+  const std::uint64_t first_sequence = find_live_sequence(0);
+  return {first_sequence, first_sequence + kRetainedFingerprintCount};
+}
+
 void ConnectionState::release_messages(SequenceRange sequences) {
   next_sequence_ = std::max(next_sequence_, sequences.end);
+  const SequenceRange retained = get_retained_sequences();
+  const bool follows_live_message = retained.begin < sequences.begin;
+  for (auto entry = follows_live_message ? residents_.lower_bound(sequences.begin)
+                                         : residents_.end();
+       entry != residents_.end() && entry->first < std::min(sequences.end, retained.end); ++entry) {
+    fingerprint_copies_.set_value(entry->first, entry->second.fingerprint);
+  }
   erase_residents(sequences);
-  fingerprint_copies_.erase_chunks(sequences, [this](SequenceRange chunk) {
-    return find_live_sequence(chunk.begin) < std::min(chunk.end, next_sequence_);
-  });
+  fingerprint_copies_.erase_chunks(
+      follows_live_message ? sequences : SequenceRange{0, retained.begin},
+      [this, &retained](SequenceRange chunk) {
+        return (chunk.begin > retained.begin && chunk.begin < retained.end) ||
+               find_live_sequence(chunk.begin) < std::min(chunk.end, next_sequence_);
+      });
   for (auto entry = segments_.upper_bound(sequences.begin);
        entry != segments_.end() && entry->second.sequences.begin < sequences.end;) {
     const StoredSegment& segment = entry->second;

@@ -53,9 +53,9 @@ class ConnectionState {
            : expired_.contains(sequence) ? Cancellation::expired
                                          : Cancellation::none;
   }
-  /// Returns the journal's copy of a live message's fingerprint, or 0.
+  /// Returns the journal's copy of a live or a completed message's fingerprint, or 0.
   std::uint32_t get_copied_fingerprint(std::uint64_t sequence) const {
-    return find_live_sequence(sequence) == sequence ? fingerprint_copies_.get_value(sequence) : 0;
+    return cancelled_.contains(sequence) ? 0 : fingerprint_copies_.get_value(sequence);
   }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
@@ -91,6 +91,8 @@ class ConnectionState {
   void encode_position(RecordEncoder& encoder) const;
   void erase_residents(SequenceRange sequences);
   void erase_outcome(std::uint64_t sequence);
+  /// Returns the sequences whose fingerprints are kept although they are no longer live.
+  SequenceRange get_retained_sequences() const;
   /// Frees what held `sequences`, which are no longer live.
   void release_messages(SequenceRange sequences);
 
