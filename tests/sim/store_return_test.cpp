@@ -79,5 +79,45 @@ INSTANTIATE_TEST_SUITE_P(Outboxes, StoreReturnTest,
                                          StoreReturnCase{true, 5000, 2000, true}),
                          testing::PrintToStringParamName());
 
+TEST(StoreReturnBoundTest, RangeWithoutAProofLeavesItsPendingMessageProvable) {
+  // The sender keeps no fingerprint of the completed messages around this one.
+  constexpr std::uint64_t kTag = kRetainedFingerprintCount + 100;
+  const lab::Scenario scenario{.gateways = {{.paths = {make_path(20ms, 100)}}}};
+  Deployment deployment(scenario);
+  deployment.run_for(1s);
+  deployment.is_holding = true;
+  deployment.is_ordered = false;
+  deployment.payload_size = 10;
+  // With so many gaps, the store keeps only the ends of its runs.
+  const auto is_settled = [](std::uint64_t tag) {
+    return tag != 0 && (tag < kTag || tag >= kTag + 200 || tag % 4 != kTag % 4);
+  };
+  for (std::uint64_t tag = 0; tag < kTag + 10'000; tag += 5000) {
+    deployment.send_messages(tag, 5000);
+    deployment.run_for(1s);
+    settle_held_messages(deployment, is_settled);
+    deployment.run_for(1s);
+  }
+  const lab::DiskImage first_store = replace_store(deployment, {});
+  deployment.run_for(20s);
+  replace_store(deployment, first_store);
+  deployment.run_for(20s);
+  ASSERT_EQ(deployment.flags[kTag].size(), 3U);
+  // The next reply has the message in a range of the store that ends at a completed one, and in a
+  // range of its own from the receiver's memory.
+  Fabric& fabric = deployment.environment.get_fabric();
+  fabric.set_max_return_size(0);
+  settle_held_messages(deployment, [](std::uint64_t tag) { return tag == kTag; });
+  deployment.run_for(100ms);
+  const std::string name = make_sender_name(0);
+  deployment.receiver.access_shard(name).disconnect_sender(deployment.receiver.read_clock(), name,
+                                                           {ErrorCode::closed, "test"});
+  deployment.run_for(100ms);
+  ASSERT_FALSE(deployment.outcomes.contains(kTag));
+  fabric.set_max_return_size(SIZE_MAX);
+  deployment.run_for(20s);
+  EXPECT_EQ(deployment.outcomes.at(kTag), Outcome::delivered);
+}
+
 }  // namespace
 }  // namespace pullwire::sim
