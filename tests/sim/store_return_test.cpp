@@ -1,4 +1,5 @@
 // A sender that misses an outcome of one store, attaches to another, and returns to the first.
+#include "store/outbox/fingerprint_copies.hpp"
 #include "tests/sim/revert_fixture.hpp"
 
 namespace pullwire::sim {

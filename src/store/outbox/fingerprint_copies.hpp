@@ -11,7 +11,7 @@ namespace pullwire {
 
 /// A completed message's fingerprint is kept if it is within this many sequences after the first
 /// pending message. Its outcome replaces the fingerprint only until the receipt store changes.
-inline constexpr std::uint64_t kRetainedFingerprintCount = 65'536;
+inline constexpr std::uint64_t kRetainedFingerprintCount = 8192;
 
 /// Adds `value` as the fingerprint of `sequence`, which must be above all sequences in `records`.
 void append_fingerprint(std::uint64_t sequence, std::uint32_t value,
