@@ -306,6 +306,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Messages that were always released without a delay filled the budget](immediate-releases-fill-budget.md) | `ReleaseOrderTest.MessageThatIsAlwaysReleasedWithoutADelayIsEvictedToo` |
 | [The kept ranges of a connection window had no bound](kept-ranges-unbounded.md) | `KeptRangesBeyondTheLargestSequenceAreMalformed` |
 | [A stopped sender's backup heard `unknown` for settled messages](trimmed-fingerprints.md) | `TrimmedFingerprintTest` |
+| [A return to a former receipt store gave `unknown` for a missed outcome](store-return-loses-proof.md) | `StoreReturnTest` |
 | [A revert that no packet number showed stopped a connection for ever](hidden-revert-stalls-connection.md) | `HiddenRevertTest` |
 | [A sender that was reverted with its memory and then killed heard a false `delivered`](killed-reverted-sender.md) | `RevertedSenderIsKilledFarBehindItsDiscardedRun` |
 | [A receipt for 256 or more messages hid a memory revert](large-receipt-lacks-fingerprint.md) | `AClaimOfTheMostPendingMessagesStoresItsFingerprint` |
