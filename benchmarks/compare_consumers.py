@@ -18,11 +18,11 @@ from contextlib import closing
 from pathlib import Path
 from typing import NamedTuple
 
-from interfaces.compare_interfaces import Benchmark
 from receipts import Server, start_server
 
 SCHEMA = "CREATE TABLE batches (sender TEXT, tag BIGINT, data BYTEA, PRIMARY KEY (sender, tag))"
 STATEMENT = "INSERT INTO batches VALUES ($1, $2, $3)"
+CREDENTIAL_KINDS = ("certificate", "private_key", "authority")
 COUNT_QUERY = "SELECT count(*) FROM batches"
 
 
@@ -32,6 +32,15 @@ class Case(NamedTuple):
     batch_size: int
     interface: str
     method: str
+
+
+class Benchmark(NamedTuple):
+    program_directory: Path
+    certificate_directory: Path
+    seconds: int
+
+    def list_credentials(self, name: str) -> list[Path]:
+        return [self.certificate_directory / name / f"{kind}.pem" for kind in CREDENTIAL_KINDS]
 
 
 def read_cpu_seconds(process_id: int) -> float:
@@ -48,7 +57,7 @@ def count_rows(database: str) -> int:
 
 def measure_case(benchmark: Benchmark, server: Server, case: Case) -> tuple[float, float, float]:
     """Returns messages per second, and the consumer's and the server's microseconds per message."""
-    programs = benchmark.command.parent
+    programs = benchmark.program_directory
     command = {
         "C++": [str(programs / "consumer-peer-cpp")],
         "C": [str(programs / "consumer-peer-c")],
@@ -92,7 +101,10 @@ def main() -> None:
     cases = [Case(*values) for values in itertools.product(*axes, options.methods)]
     samples: dict[Case, list[tuple[float, float, float]]] = {case: [] for case in cases}
     with tempfile.TemporaryDirectory() as directory:
-        benchmark = Benchmark(options.build, Path(directory), options.seconds)
+        benchmark = Benchmark(options.build / "bin", Path(directory), options.seconds)
+        command = [str(benchmark.program_directory / "pullwire"), "cert"]
+        for arguments in ["ca"], *(["issue", r, "--role", r] for r in ("sender", "receiver")):
+            subprocess.check_output([*command, *arguments, "--directory", directory])
         for _ in range(options.repeats):
             with start_server() as server:
                 for case in cases:

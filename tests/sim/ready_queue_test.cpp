@@ -14,7 +14,7 @@ class ReadyQueueTest : public testing::Test {
     for (const char name : sender_names) {
       auto& source = sources_[name];
       if (!source) {
-        source.reset(new DeliverySource{.key = {.sender_name = {name}}});
+        source = std::make_shared<DeliverySource>(ConnectionKey{.sender_name = {name}});
       }
       queue_.push_delivery(std::make_unique<Delivery>(
           Delivery{.source = source, .retry = {.ticket = ++last_ticket_}}));

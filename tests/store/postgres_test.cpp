@@ -6,6 +6,7 @@
 #include <future>
 #include <ranges>
 
+#include "stores/postgres_connection.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
 #include "tests/support/forked_child.hpp"
@@ -238,6 +239,17 @@ TEST_F(PostgresStore, TakeoverEndsAPausedOwnerBehindPgBouncer) {
   open_store(start_pooler());
   const ConnectionHandle paused = pause_in_claim(connection_);
   EXPECT_EQ(connection_.read_outcomes(*store_), "");
+}
+
+// A pooler may give the session, with its prepared statements, to another client.
+TEST_F(PostgresStore, StatementsStayPreparedOnlyWithoutAPooler) {
+  for (const bool is_pooled : {false, true}) {
+    const std::string target = is_pooled ? start_pooler() : connection_string_;
+    postgres::PipelineConnection connection({PQconnectdb(target.c_str()), PQfinish}, kTestTimeout);
+    ASSERT_THAT(connection.keep_statements(), IsOk());
+    const auto rows = connection.run_statement({"SELECT count(*) FROM pg_prepared_statements"});
+    EXPECT_EQ(require_value(rows).at(0), sql::make_row(is_pooled ? 0 : 1));
+  }
 }
 
 TEST_F(PostgresStore, APoolerWithoutItsServerDoesNotHideTheNextHost) {
