@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "receiver/delivery/retry_schedule.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -48,6 +50,30 @@ TEST_F(RetryQueueTest, SelectionFromOneSourceVisitsNoOtherMessage) {
   EXPECT_EQ(taken[1]->tag, 750U);
   EXPECT_EQ(queue_.find_latest_time(*source_), Instant(250ms));
   EXPECT_EQ(queue_.get_entries().size(), 998U);
+}
+
+TEST(RetryScheduleTest, RemovalOrderDoesNotDependOnTheAddressesOfTheSources) {
+  std::vector<std::shared_ptr<DeliverySource>> sources;
+  for (int count = 0; count < 8; ++count) {
+    sources.emplace_back(new DeliverySource{});
+  }
+  std::ranges::sort(sources, std::greater());
+  RetrySchedule schedule;
+  SourceSet source_set;
+  std::uint64_t ticket = 0;
+  for (const auto& source : sources) {
+    source_set.insert(source.get());
+    schedule.add_blocker(*source, ++ticket);
+    auto delivery = std::make_unique<Delivery>(Delivery{.source = source});
+    delivery->retry.ticket = ++ticket;
+    schedule.park_delivery(std::move(delivery));
+  }
+  DeliveryList removed;
+  schedule.remove_deliveries(source_set, removed);
+  ASSERT_EQ(removed.size(), sources.size());
+  for (std::size_t index = 0; index < sources.size(); ++index) {
+    EXPECT_EQ(removed[index]->source, sources[index]);
+  }
 }
 
 }  // namespace

@@ -14,6 +14,13 @@ constexpr Duration kMaxRetryDelay = 5s;
 constexpr Duration kMinEvictionWait = 250ms;
 constexpr Duration kMaxEvictionWait = 5s;
 
+/// The order of a container that has sources as its keys depends on their addresses, which differ
+/// between two runs of one simulator seed.
+void sort_by_ticket(DeliveryList& deliveries) {
+  std::ranges::stable_sort(deliveries, {},
+                           [](const auto& delivery) { return delivery->retry.ticket; });
+}
+
 }  // namespace
 
 Duration get_retry_delay(std::uint32_t failure_count) {
@@ -147,6 +154,7 @@ void RetrySchedule::remove_deliveries(const SourceSet& sources, DeliveryList& re
       unblock_evicted(*source, removed);
     }
   }
+  sort_by_ticket(taken);
   take_delayed(
       std::move(taken), sources, [](const Delivery& /*delivery*/) { return true; }, removed);
 }
@@ -216,6 +224,7 @@ void RetrySchedule::evict_deliveries(Instant now, const DeliveryFilter& is_selec
   for (const auto& [source, ticket] : first_tickets) {
     take_parked(*source, is_evicted, taken);
   }
+  sort_by_ticket(taken);
   due_retries_.take_selected(is_evicted, taken);
   delayed_.take_selected(is_evicted, taken);
   make_all_ready(std::move(taken), removed);
