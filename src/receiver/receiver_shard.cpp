@@ -397,7 +397,7 @@ void ReceiverShard::end_ownerships() {
 bool ReceiverShard::has_finished_writes() const {
   const ReceiptWriter& writer = context_->receipt_writer;
   return has_ended_ownerships_ && (writer.empty() || writer.has_failed()) &&
-         !context_->reports.is_writing();
+         !context_->tag_writer.is_writing() && !context_->reports.is_writing();
 }
 
 void ReceiverShard::close(Instant now, TransmitQueue& output) {

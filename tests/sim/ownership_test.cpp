@@ -6,6 +6,24 @@ namespace {
 
 using OwnershipTest = CloneTest;
 
+/// The parameter is one of the two modes with a database.
+class SharedStoreTest : public OwnershipTest, public testing::WithParamInterface<ReceiptMode> {
+ protected:
+  SharedStoreTest() { config_.receipt_mode = GetParam(); }
+
+  static bool has_claims() { return GetParam() == ReceiptMode::transaction; }
+  /// Returns the hand-overs of `message`, except those whose claims have failed.
+  static std::uint32_t count_hand_overs(const MessageHistory& message) {
+    return message.handed_count - message.fenced_count;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Stores, SharedStoreTest,
+                         testing::Values(ReceiptMode::database, ReceiptMode::transaction),
+                         [](const auto& parameter) {
+                           return parameter.param == ReceiptMode::database ? "Consume" : "Claim";
+                         });
+
 class OwnershipStoreTest : public OwnershipTest, public testing::WithParamInterface<ReceiptMode> {
  protected:
   OwnershipStoreTest() { config_.receipt_mode = GetParam(); }
@@ -120,7 +138,7 @@ TEST_F(OwnershipTest, BacklogOnDiskThatACloneDeliveredIsFlagged) {
   EXPECT_EQ(get_messages().back().flagged_count, 2U);
 }
 
-TEST_F(OwnershipTest, PrimaryDropsWhatACloneGaveToTheStandby) {
+TEST_P(SharedStoreTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   config_.scenario.aggregators.standby = true;
   start_world();
   get_receiver(kPrimary).access_behavior().is_receiving = false;
@@ -133,7 +151,9 @@ TEST_F(OwnershipTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   isolate_pairs({{kOriginal, kStandby}});
   get_receiver(kPrimary).access_behavior().is_receiving = true;
   world_->finish_work(5s);
-  EXPECT_EQ(get_messages().at(0).flagged_count, 2U);
+  const MessageHistory& message = get_messages().at(0);
+  EXPECT_EQ(count_hand_overs(message), 2U);
+  EXPECT_EQ(message.flagged_count, message.handed_count);
   get_receiver(kStandby).access_behavior().is_settling = true;
 }
 
@@ -152,7 +172,7 @@ TEST_F(OwnershipTest, BusyPrimaryStopsWhenAStandbyTakesOver) {
   EXPECT_LE(std::ranges::count(get_messages(), 2U, &MessageHistory::handed_count), 1);
 }
 
-TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
+TEST_P(SharedStoreTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
   config_.scenario.aggregators.standby = true;
   config_.deployment.hides_standbys = true;
   start_world();
@@ -166,7 +186,8 @@ TEST_F(OwnershipTest, PausedReceiverBehindTheAddressesRepeatsNothing) {
   get_receiver(owner).get_host().get_process().resume();
   get_receiver(owner).access_behavior().is_receiving = true;
   world_->run_for(1s);
-  expect_all_delivered_once(1s);
+  EXPECT_EQ(count_delivered(), 5U);
+  EXPECT_EQ(std::ranges::count(get_messages(), 1U, count_hand_overs), 5);
 }
 
 TEST_F(OwnershipTest, DelayedPacketIsFlaggedAfterAMoveToAnotherStore) {
@@ -216,7 +237,7 @@ TEST_F(OwnershipTest, OtherReceiverBehindTheAddressesEndsNoSession) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::connected), 1U);
 }
 
-TEST_F(OwnershipTest, TwoOutboxesOfOneNameAtTwoReceiversBothProgress) {
+TEST_P(SharedStoreTest, TwoOutboxesOfOneNameAtTwoReceiversBothProgress) {
   config_.deployment.outbox_name.clear();
   config_.scenario.aggregators.standby = true;
   start_world();
@@ -226,7 +247,11 @@ TEST_F(OwnershipTest, TwoOutboxesOfOneNameAtTwoReceiversBothProgress) {
   run_steady_load(30s, 100);
   EXPECT_GT(count_delivered(kOriginal), 2990U);
   EXPECT_GT(count_delivered(kClone), 2990U);
-  expect_no_reconnect();
+  // Each ends the other's open stream once.
+  for (ObservedSender& sender : world_->get_senders()) {
+    EXPECT_EQ(sender.get_event_count(EventKind::connected), has_claims() ? 2U : 1U);
+    EXPECT_EQ(sender.get_event_count(EventKind::disconnected), has_claims() ? 1U : 0U);
+  }
 }
 
 TEST_F(OwnershipTest, AttachOfAnotherSenderOfTheNameLosesNoOutcome) {

@@ -7,8 +7,8 @@ namespace {
 
 class TagWriteRateTest : public WorldTest {
  protected:
-  void start_gateways(std::size_t gateway_count) {
-    config_.receipt_mode = ReceiptMode::transaction;
+  void start_gateways(std::size_t gateway_count, ReceiptMode mode = ReceiptMode::transaction) {
+    config_.receipt_mode = mode;
     config_.deployment.shard_count = 1;
     add_gateways(gateway_count, {make_path(2ms, 1000)});
     start_world();
@@ -40,6 +40,23 @@ TEST_F(TagWriteRateTest, FewConnectionsWaitForNoInterval) {
   run_steady_load(300ms, 100);
   expect_all_delivered_once(5s);
   EXPECT_LT(get_max_latency(), 20ms);
+}
+
+TEST_F(TagWriteRateTest, SteadyConnectionRenewsItsReservationAboutOnceASecond) {
+  start_gateways(4, ReceiptMode::database);
+  run_steady_load(2s, 100);
+  const std::uint64_t initial_count = count_tag_row_writes();
+  run_steady_load(10s, 100);
+  EXPECT_LE(count_tag_row_writes() - initial_count, 4U * 12);
+}
+
+TEST_F(TagWriteRateTest, OpenStreamWritesOnlyItsFirstTag) {
+  config_.scenario.durable = true;
+  start_gateways(4);
+  const std::uint64_t initial_count = count_tag_row_writes();
+  run_steady_load(3s, 100);
+  expect_all_delivered_once(5s);
+  EXPECT_EQ(count_tag_row_writes() - initial_count, 4U);
 }
 
 }  // namespace

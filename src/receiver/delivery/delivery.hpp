@@ -124,6 +124,8 @@ struct Delivery {
   bool is_redelivered = false;
   /// Whether it is flagged if another stream has had its tag.
   bool has_increasing_tag = false;
+  /// Whether its claim fails if another outbox has had its tag since the attach.
+  bool is_covered_by_claim = false;
   /// Whether `payload` ends with headers, which are then valid.
   bool has_headers = false;
   /// Whether the application got a receipt for it, which it may have committed.

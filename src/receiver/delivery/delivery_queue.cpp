@@ -117,6 +117,10 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
            (!partition.ready.empty() || retries.has_due_retry()));
 }
 
+bool DeliveryQueue::needs_ownership_check(const Delivery& delivery) const {
+  return is_store_shared_ && !(traits_.is_transactional && delivery.is_covered_by_claim);
+}
+
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
   Partition& partition = partitions_[request.partition_index];
   ReadyQueue::Deliveries& selection = partition.ready.get_selection();
@@ -125,7 +129,6 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     prefetch_for_write(selection[index].get());
   }
 
-  const bool needs_check = is_store_shared_;
   const std::size_t initial_count = handed.size();
   std::uint64_t bytes = 0;
   for (; !selection.empty() && handed.size() < request.max_count; selection.pop_front()) {
@@ -143,6 +146,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     if (!handed.empty() && (needs_own_batch(delivery) || needs_own_batch(*handed.back()))) {
       break;
     }
+    const bool needs_check = needs_ownership_check(delivery);
     if (needs_check && delivery.check_round < request.check_round) {
       if (!request.is_last_attempt || delivery.check_round <= partition.used_check_round) {
         partition.is_check_requested |= handed.empty();
@@ -188,7 +192,8 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
   }
   CheckedSources sources;
   for (const auto& delivery : selection) {
-    if (sources.empty() || sources.back() != delivery->source) {
+    if (needs_ownership_check(*delivery) &&
+        (sources.empty() || sources.back() != delivery->source)) {
       sources.push_back(delivery->source);
     }
   }
@@ -198,7 +203,7 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
   sources.erase(std::ranges::unique(sources).begin(), sources.end());
   std::vector<CheckOperation> operations;
   for (const auto& source : sources) {
-    operations.push_back({source->key, source->ownership});
+    operations.push_back({.key = source->key, .ownership = source->ownership, .needs_tags = true});
   }
 
   partition.is_check_requested = false;
@@ -245,11 +250,29 @@ void DeliveryQueue::finish_check(Instant now, Partition& partition, const Checke
     partition.check_time = now + kStorageRetryInterval;
     return;
   }
-  SourceSet owned_sources;
+  std::map<const DeliverySource*, const TagRow*> owned_sources;
   SourceSet fenced_sources;
   for (std::size_t index = 0; index < sources.size(); ++index) {
-    ((*results)[index].is_fenced ? fenced_sources : owned_sources).insert(sources[index].get());
-    sources[index]->foreign_tags.add_row((*results)[index].tags, sources[index]->tag_stream_id);
+    const CheckResult& result = (*results)[index];
+    if (result.is_fenced) {
+      fenced_sources.insert(sources[index].get());
+    } else {
+      owned_sources[sources[index].get()] = &result.tags;
+    }
+    sources[index]->foreign_tags.add_row(result.tags, sources[index]->tag_stream_id);
+  }
+  for (const auto& delivery : partition.ready.get_selection()) {
+    const auto owned = owned_sources.find(delivery->source.get());
+    if (delivery->retry.ticket > last_ticket || owned == owned_sources.end()) {
+      continue;
+    }
+    delivery->check_round = partition.check_round;
+    delivery->check_time = partition.check_time;
+    // A restore can keep the ownership, and lose a reservation that was committed before it.
+    if (delivery->has_increasing_tag &&
+        !owned->second->covers_tag(delivery->id.stream_id, delivery->tag)) {
+      fenced_sources.insert(owned->first);
+    }
   }
   if (!fenced_sources.empty()) {
     DeliveryList fenced;
@@ -258,12 +281,6 @@ void DeliveryQueue::finish_check(Instant now, Partition& partition, const Checke
       delivery->settlement = Settlement::fenced;
     }
     move_elements(fenced, returned_);
-  }
-  for (const auto& delivery : partition.ready.get_selection()) {
-    if (delivery->retry.ticket <= last_ticket && owned_sources.contains(delivery->source.get())) {
-      delivery->check_round = partition.check_round;
-      delivery->check_time = partition.check_time;
-    }
   }
 }
 
@@ -342,7 +359,8 @@ DeliveryQueue::Readiness DeliveryQueue::get_readiness(Instant now) const {
     const Instant due_time = partition.retries.get_deadline();
     const bool can_check = !partition.is_check_in_flight && now >= partition.check_time;
     if ((can_check && (!partition.ready.empty() || due_time <= now)) ||
-        (!selection.empty() && selection.front()->check_round > partition.used_check_round)) {
+        (!selection.empty() && (selection.front()->check_round > partition.used_check_round ||
+                                !needs_ownership_check(*selection.front())))) {
       readiness.has_deliveries = true;
       readiness.partition_mask |= std::uint64_t{1} << index;
     }

@@ -34,8 +34,9 @@ struct PopRequest {
 };
 
 /// If other receivers can use the store, a message is handed over only after an ownership check
-/// that began during the `receive` call. The connections are divided into partitions, each with its
-/// own order, retries and checks, and a call takes messages from one partition. Thread-safe.
+/// that began during the `receive` call, unless the application's claim replaces that check. The
+/// connections are divided into partitions, each with its own order, retries and checks, and a call
+/// takes messages from one partition. Thread-safe.
 class DeliveryQueue {
  public:
   /// A `max_delivery_count` of 0 is unlimited.
@@ -160,6 +161,8 @@ class DeliveryQueue {
     Instant check_time = Instant::min();
     Duration check_suspended_time{};
   };
+
+  bool needs_ownership_check(const Delivery& delivery) const;
 
   // These require `mutex_`.
   Partition& get_partition(const DeliverySource& source) {

@@ -213,7 +213,11 @@ std::optional<AttachOperation> AttachQueue::prepare_operation(Instant now, const
     }
     operation.own_ownership = record->get_source().ownership;
   }
+  if (!request.is_diagnostic && !context_.tag_writer.prepare_attach(key, request)) {
+    return std::nullopt;
+  }
   operation.request = request;
+  operation.is_transactional = context_.queue.get_traits().is_transactional;
   operation.unlisted_message = attach.unlisted_message;
   operation.random_id = draw_token();
   if (attach.contest_mark && now >= attach.contest_time.value_or(now) + kContestTimeout) {
@@ -340,6 +344,11 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       former->handle_end(now);
     }
   }
+  if (ConnectionRecord* other =
+          result.fenced_key ? context_.find_record(*result.fenced_key) : nullptr;
+      other != nullptr && other->is_active()) {
+    other->handle_end(now);
+  }
   const bool may_have_copy = request.has_durable_outbox && context_.queue.is_store_shared();
   ConnectionRecord* record = context_.find_record(operation.key);
   // No check runs during a suspension of the host, which `now` does not count.
@@ -385,7 +394,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       request.is_first_attach && flagged_end != kMaxCounter) {
     flagged_end = std::min(flagged_end.load(), request.streams.back().sequences.begin);
   }
-  record->get_tags().handle_attach(request);
+  context_.tag_writer.handle_attach(*record, request, result.tags);
   record->prepare_attach(now);
   std::optional<IntervalSet> done = record->adopt_streams(request, result.outcomes);
   if (!done) {

@@ -613,6 +613,7 @@ void ConnectionRecord::run_timers(Instant now) {
                                         connection_->find_oldest_partial().value_or(kMaxCounter)));
   }
   pull_due_messages(now);
+  context_.tag_writer.run_timers(now, *this);
   const std::pair sample = sample_retries(source_);
   has_new_delivery_ &= std::exchange(retry_sample_, sample) == sample;
   if (!has_new_delivery_ || sample.first >= delivery_count_) {
@@ -661,6 +662,7 @@ void ConnectionRecord::begin_requested_drain() {
 void ConnectionRecord::begin_drain() {
   if (is_active()) {
     state_ = State::draining;
+    context_.tag_writer.release_reservation(*this);
     schedule_write();
   }
 }
@@ -669,6 +671,7 @@ void ConnectionRecord::handle_end(Instant now) {
   if (std::exchange(state_, State::ended) == State::active) {
     detach_sender(now, {ErrorCode::fenced, "this receiver no longer owns the connection"});
     revoke_messages(now);
+    context_.tag_writer.release_reservation(*this);
   } else if (is_drain_requested_) {
     detach_sender(now, {ErrorCode::closed, "the connection is drained"});
   }

@@ -25,14 +25,28 @@ class TagWriter {
   void remove_selected(ConnectionRecord& record, const DeliveryFilter& is_selected,
                        DeliveryList& removed);
 
+  /// Call it periodically for each active record.
+  void run_timers(Instant now, ConnectionRecord& record);
+  /// For an ownership that hands nothing more over.
+  void release_reservation(ConnectionRecord& record);
+  /// Releases the tags of the streams that the attach would take for foreign. Returns false until
+  /// that is committed. The connection of `key` must be detached.
+  bool prepare_attach(const ConnectionKey& key, const AttachRequest& request);
+  /// Takes the tag row that an attach has left for `record`.
+  void handle_attach(ConnectionRecord& record, const AttachRequest& request, const TagRow& row);
+
   /// Returns null if nothing is due.
   std::unique_ptr<StoreRequest> take_request(Instant now);
   /// Returns when the next transaction may start, if that is after `now`.
   Instant get_deadline(Instant now) const;
+  /// Whether a write is due or in flight, and the latest one has not failed.
+  bool is_writing() const { return !commits_.empty() && !commits_.has_failed(); }
 
  private:
+  void schedule_write(ConnectionRecord& record);
+  /// Returns the ownerships that use the tag row of `key`.
+  std::vector<ConnectionRecord*> list_row_records(const ConnectionKey& key) const;
   void finish_write(Instant now, ConnectionRecord& record, const std::optional<TagRow>& row);
-  void publish_row(ConnectionRecord& record, const TagRow& row);
 
   ShardContext& context_;
   CommitQueue<TagOperation, write_tags> commits_;

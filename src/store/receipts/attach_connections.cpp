@@ -8,6 +8,7 @@
 #include "store/receipts/fingerprint_pages.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "store/receipts/legacy_receipts.hpp"
+#include "store/receipts/open_streams.hpp"
 #include "store/receipts/rollback_reports.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
@@ -55,6 +56,7 @@ struct AttachRows {
   std::vector<FormerConnection> former_connections;
   /// Null unless the request has increasing tags.
   CachedRow* tags = nullptr;
+  OpenStreams* open_streams = nullptr;
   /// Null unless the store keeps trimmed verdicts.
   RowCache* page_cache = nullptr;
   /// For each listed stream, the trimmed verdicts of its unconfirmed sequences.
@@ -826,6 +828,9 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   const bool has_positions = needs_positions(request, rows);
   const bool is_returning =
       !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
+  if (rows.tags != nullptr) {
+    result.fenced_key = rows.open_streams->close_stream(operation, *rows.tags);
+  }
   auto& row = rows.connection->change_content<ConnectionRow>();
   result.unlisted_tag = update_unlisted_message(operation, row);
   const IntervalSet abandoned = record_moves(operation, rows, row);
@@ -843,7 +848,11 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   if (has_positions) {
     result.positions = list_positions(operation.key, rows);
   }
-  result.max_handed_tag = rows.tags != nullptr ? update_tag_row(rows) : std::nullopt;
+  if (rows.tags != nullptr) {
+    result.max_handed_tag = update_tag_row(rows);
+    rows.open_streams->open_stream(operation, *rows.tags);
+    result.tags = std::get<TagRow>(rows.tags->content);
+  }
   result.group_connections = rows.group_connections;
   result.has_damaged_stream = has_damaged_unlisted_stream(rows);
   if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
@@ -872,6 +881,7 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
         if (!legacy_names) {
           return legacy_names.error();
         }
+        OpenStreams open_streams(cache);
         std::vector<AttachRows> rows;
         for (const auto& operation : operations) {
           const ConnectionKey& key = operation.key;
@@ -891,11 +901,13 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           }
           if (operation.request.has_increasing_tags) {
             rows.back().tags = &(cache.*request_row)(make_tag_key(key));
+            rows.back().open_streams = &open_streams;
           }
           rows.back().page_cache = store.is_durable() ? &cache : nullptr;
         }
         Status loaded = list_outbox_connections(transaction, operations, rows);
         loaded = loaded ? cache.load_rows() : loaded;
+        loaded = loaded ? open_streams.load_rows(transaction, operations) : loaded;
         loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
         const Result<std::uint64_t> lineage = loaded ? transaction.read_lineage() : loaded.error();
         if (!lineage) {

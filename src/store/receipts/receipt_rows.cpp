@@ -91,8 +91,15 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);
 }
+void visit_fields(auto& visit, Is<TagReservation> auto& reservation) {
+  visit(reservation.owner_token, reservation.range);
+}
+void visit_fields(auto& visit, Is<OpenStream> auto& stream) {
+  visit(stream.outbox_name, stream.stream_id);
+}
 void visit_fields(auto& visit, Is<TagRow> auto& row) {
   visit(row.ranges);
+  visit.visit_trailing(row.reservations, row.open_stream);
 }
 void visit_fields(auto& visit, Is<VerdictPageRow> auto& row) {
   visit(row.runs);

@@ -36,6 +36,8 @@ struct AttachOperation {
   /// The contest mark that has stayed for the timeout. If the store still has it, the attach wins.
   std::optional<UniqueId> expired_contest_mark;
   std::optional<UnlistedMessage> unlisted_message;
+  /// See ReceiverOptions::transactional.
+  bool is_transactional = false;
 };
 
 struct AttachResult {
@@ -58,6 +60,10 @@ struct AttachResult {
   std::vector<StreamMove> moves;
   /// See AttachReply::max_handed_tag.
   std::optional<std::uint64_t> max_handed_tag;
+  /// The tag row after the attach. Empty without increasing tags.
+  TagRow tags;
+  /// The connection of another unnamed outbox, whose ownership this attach has ended.
+  std::optional<ConnectionKey> fenced_key;
   /// See AttachReply::group_connections.
   std::vector<std::string> group_connections;
   /// The connection's keys from before its outbox was named. This attach has ended their
@@ -115,10 +121,13 @@ struct WriteResult {
   std::int64_t row_growth = 0;
 };
 
-/// Adds `ranges` to the connection's tag row, before its messages are handed over. Not fenced.
+/// Adds `ranges` to the connection's tag row, and replaces the reservation of `owner_token`. Not
+/// fenced.
 struct TagOperation {
   ConnectionKey key;
+  UniqueId owner_token;
   std::vector<TagRange> ranges;
+  std::optional<TagRange> reservation;
 };
 
 /// Reads only, takes no lock and waits for none.
@@ -127,13 +136,14 @@ struct CheckOperation {
   Ownership ownership;
   /// Sequences that had verdicts in the store. If one lacks it now, the result is fenced.
   std::vector<StreamRange> stored_ranges;
+  bool needs_tags = false;
 };
 
 struct CheckResult {
   bool is_fenced = false;
   std::optional<UniqueId> contest_mark;
   std::uint64_t incarnation = 0;
-  /// Empty for a named outbox, whose tag row has no other writer until this ownership has ended.
+  /// Empty unless `needs_tags`.
   TagRow tags;
 };
 

@@ -384,9 +384,8 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
         std::vector<CachedRow*> rows;
         std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
-          const bool is_unnamed = operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
-          tag_rows.push_back(is_unnamed ? &cache.request_row(make_tag_key(operation.key))
-                                        : nullptr);
+          tag_rows.push_back(operation.needs_tags ? &cache.request_row(make_tag_key(operation.key))
+                                                  : nullptr);
           for (const StreamRange& range : operation.stored_ranges) {
             cache.request_row(make_stream_key(range.stream_id));
           }
