@@ -128,6 +128,8 @@ bool SenderHost::can_resume() const {
 
 void SenderHost::resume_snapshot(SenderHost& snapshot, Duration clock_skew) {
   kill_process();
+  // The discarded run's history of the routes has times that are ahead of the reverted clock.
+  tls_handshakes_ = TlsClientHandshakeFactory(tls_engine_, random_);
   snapshot.successor_ = this;
   instance_ = std::move(snapshot.instance_);
   active_disk_ = snapshot.active_disk_;
