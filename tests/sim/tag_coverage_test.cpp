@@ -219,7 +219,12 @@ TEST_F(UnnamedOutboxesTest, TwoThatRunAtOnceAreFencedOnlyOnceEach) {
   isolate_pairs({{kClone, kPrimary}});
   world_->clone_outbox({});
   world_->start_sender(kClone);
-  run_steady_load(5s, 100);
+  // At this rate no tag is reserved.
+  for (int count = 0; count < 3; ++count) {
+    send_messages(kOriginal, 1, 100);
+    send_messages(kClone, 1, 100);
+    world_->run_for(10s);
+  }
   const auto count_connects = [&] {
     return get_sender(kOriginal).get_event_count(EventKind::connected) +
            get_sender(kClone).get_event_count(EventKind::connected);
