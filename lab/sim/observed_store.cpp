@@ -13,10 +13,15 @@ class ObservedStore::Transaction final : public ReceiptTransaction {
 
   Status lock_rows(std::span<const std::string> keys) override { return inner_->lock_rows(keys); }
   Result<std::vector<StoredRow>> read_rows(std::span<const std::string> keys) override {
+    store_.read_row_count_ += keys.size();
     return inner_->read_rows(keys);
   }
   Result<std::vector<std::vector<StoredRow>>> list_rows(std::span<const RowRange> ranges) override {
-    return inner_->list_rows(ranges);
+    auto rows = inner_->list_rows(ranges);
+    for (std::size_t index = 0; rows && index < rows->size(); ++index) {
+      store_.read_row_count_ += (*rows)[index].size();
+    }
+    return rows;
   }
   std::uint64_t get_incarnation() const override { return inner_->get_incarnation(); }
   Result<std::uint64_t> read_lineage() override { return store_.lineage_; }

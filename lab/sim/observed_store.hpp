@@ -22,6 +22,8 @@ class ObservedStore : public ReceiptStore {
     return begin_with_fault(kind, CommitFault::none);
   }
 
+  /// Counts the keys that were read, and the rows that were listed.
+  std::uint64_t get_read_row_count() const { return read_row_count_; }
   /// `observer` first gets all rows.
   void set_observer(StoreObserver observer);
 
@@ -50,6 +52,7 @@ class ObservedStore : public ReceiptStore {
   StoreObserver observer_;
   bool has_failed_commit_ = false;
   std::uint64_t lineage_ = 1;
+  std::uint64_t read_row_count_ = 0;
 };
 
 }  // namespace pullwire::sim

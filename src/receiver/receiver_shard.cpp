@@ -216,6 +216,7 @@ void ReceiverShard::run_checks(Instant now) {
     return true;
   });
   context_->fenced_verdicts.remove_expired_entries(now);
+  context_->fenced_messages.remove_expired_messages(now);
   std::erase_if(context_->senders, [&](const auto& entry) {
     const SenderRecord& sender = entry.second;
     return sender.sessions.empty() && now > sender.active_time + kSenderRetention &&

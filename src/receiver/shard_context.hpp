@@ -10,6 +10,7 @@
 #include "receiver/delay_reporter.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
 #include "receiver/ownership/connection_record.hpp"
+#include "receiver/ownership/fenced_messages.hpp"
 #include "receiver/ownership/report_tracker.hpp"
 #include "receiver/ownership/store_availability.hpp"
 #include "receiver/receipts/fenced_verdicts.hpp"
@@ -75,6 +76,7 @@ struct ShardContext {
   ReceiptWriter receipt_writer{queue, events};
   TagWriter tag_writer{*this};
   FencedVerdicts fenced_verdicts;
+  FencedMessages fenced_messages{memory};
   ReportTracker reports{[this](const std::string& sender_name) {
                           return select_shard(sender_name, budget.get_config().shard_count) ==
                                  shard_index;

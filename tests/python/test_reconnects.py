@@ -92,16 +92,47 @@ class ReconnectTest(EndpointCase):
 
         wait_until(has_returned)
 
-    def test_receiver_without_its_store_detaches_a_sender_with_one_address(self) -> None:
-        store = DictionaryStore()
-        receiver, sender = self.open_receiver(receipts=store), self.open_sender()
-        connection = sender.connect("agg", [self.address])
-        self.wait_for_event(sender, EventKind.CONNECTED)
-        with mock.patch.object(store, "begin_transaction", side_effect=OSError("injected")):
-            event = self.wait_for_event(sender, EventKind.DISCONNECTED)
-        self.assertIn("cannot reach its receipt store", str(event.error))
-        connection.send(b"x", tag=1)
-        self.assertEqual(wait_until(lambda: consume_messages(receiver)), [1])
+    def test_sender_with_one_address_leaves_a_receiver_without_its_store(self) -> None:
+        stores = [DictionaryStore(), DictionaryStore()]
+        stores[1].rows, stores[1].lock = stores[0].rows, stores[0].lock
+        self.open_receiver(receipts=stores[0])
+        second = pullwire.Receiver(
+            self.load_credentials("agg"), listen=[f"{self.host}:7502"], receipts=stores[1]
+        )
+        self.addCleanup(self.close_endpoint, second)
+        balancer = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        balancer.bind((self.host, 7501))
+        sender = self.open_sender(udp_only=True)
+        connection = sender.connect("agg", [f"{self.host}:7501"])
+        handshake_port = session_port = 7500
+        sender_address = None
+        events: list[pullwire.Event] = []
+
+        def forward_datagrams() -> None:
+            nonlocal sender_address
+            while select.select([balancer], [], [], 0)[0]:
+                datagram, source = balancer.recvfrom(65536)
+                if source[1] in (7500, 7502):
+                    balancer.sendto(datagram, sender_address)
+                    continue
+                sender_address = source
+                port = handshake_port if datagram[0] & 0x80 else session_port
+                balancer.sendto(datagram, (self.host, port))
+            events.extend(sender.poll_events())
+
+        def find_events(kind: EventKind) -> list[pullwire.Event]:
+            forward_datagrams()
+            return [event for event in events if event.kind is kind]
+
+        wait_until(lambda: find_events(EventKind.CONNECTED))
+        handshake_port = 7502
+        with mock.patch.object(stores[0], "begin_transaction", side_effect=OSError("injected")):
+            [event] = wait_until(lambda: find_events(EventKind.DISCONNECTED))
+            self.assertIn("cannot reach its receipt store", str(event.error))
+            session_port = 7502
+            connection.send(b"x", tag=1)
+            tags = wait_until(lambda: forward_datagrams() or consume_messages(second))
+        self.assertEqual(tags, [1])
 
     def test_long_round_trip_connects(self) -> None:
         one_way_delay = 2.3

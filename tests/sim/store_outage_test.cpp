@@ -136,18 +136,22 @@ TEST_F(StoreOutage, AMemberThatStaysCutOffAfterAnOutageOfAllLosesItsConnections)
   set_hung(1, false);
 }
 
-// Each transaction takes up to 3.8 s, as behind a late synchronous replica.
+// Each transaction takes 2 s, as behind a late synchronous replica.
 TEST_F(StoreOutage, AttachesFinishAlthoughTwoTransactionsExceedTheirTimeout) {
+  config_.scenario.durable = false;
+  config_.host_model.disk_delay = {1s, 1s};
   world_.emplace(config_);
-  for (ObservedReceiver& receiver : world_->get_receivers()) {
-    receiver.get_host().set_extra_store_delay(1900ms);
+  for (std::uint32_t index = 1; index < kGatewayCount; ++index) {
+    world_->kill_sender(index);
   }
-  world_->run_for(30s);
-  EXPECT_GE(count_sender_events(EventKind::connected) + count_sender_events(EventKind::failed_over),
-            kGatewayCount * kMemberCount);
-  for (ObservedReceiver& receiver : world_->get_receivers()) {
-    receiver.get_host().set_extra_store_delay(0s);
+  world_->run_for(15s);
+  for (std::uint32_t index = 1; index < kGatewayCount; ++index) {
+    world_->start_sender(index);
+    world_->run_for(300ms);
   }
+  world_->run_for(5s);
+  EXPECT_EQ(count_sender_events(EventKind::connect_failed), 0U);
+  EXPECT_EQ(count_sender_events(EventKind::connected), kGatewayCount * kMemberCount);
 }
 
 /// The parameter is whether the standby is only a second address of the primary's name.

@@ -82,14 +82,18 @@ Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest 
                  fmt::format("{} attaches of this connection wait for the receipt store",
                              kMaxAttachesPerConnection)};
   }
-  // An attach waits for the running transaction and for its own. If the store is slow, a refusal
-  // would only repeat that work at another receiver.
-  const Duration failover_timeout =
-      std::min(kFailoverTimeout + 2 * transaction_time_, kAttachTimeout);
-  const Instant expiry = now + (request.has_alternatives ? failover_timeout : kAttachTimeout);
-  attaches.push_back({&sender, std::move(request), std::move(handler), expiry, now});
+  attaches.push_back({&sender, std::move(request), std::move(handler), now, now});
   ++sender.use_count;
   return {};
+}
+
+Instant AttachQueue::get_expiry(const Attach& attach) const {
+  // An attach waits for the running transaction and for its own. If the store is slow, a refusal
+  // would only repeat that work at another receiver.
+  return attach.arrival_time +
+         (attach.request.has_alternatives
+              ? std::min(kFailoverTimeout + 2 * transaction_time_, kAttachTimeout)
+              : kAttachTimeout);
 }
 
 void AttachQueue::finish_attach(Instant now, Attach& attach, Result<AcceptedAttach> result) {
@@ -113,13 +117,13 @@ Instant AttachQueue::run_timers(Instant now) {
   for (auto entry = attaches_.begin(); entry != attaches_.end();) {
     auto& [key, attaches] = *entry;
     for (Attach& attach : attaches) {
-      if (now >= attach.expiry) {
+      if (now >= get_expiry(attach)) {
         finish_attach(now, attach,
                       Error{ErrorCode::store_unavailable,
                             "the receipt store does not answer" +
                                 (store_status_ ? "" : ": " + store_status_.error().message)});
       }
-      deadline = std::min(deadline, attach.handler ? attach.expiry : kNever);
+      deadline = std::min(deadline, attach.handler ? get_expiry(attach) : kNever);
     }
     std::erase_if(attaches, [](const Attach& attach) {
       const bool is_finished = !attach.handler && attach.step_time != kNever;

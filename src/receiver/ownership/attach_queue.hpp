@@ -48,7 +48,7 @@ class AttachQueue {
     AttachRequest request;
     /// Empty once it was called.
     Handler handler;
-    Instant expiry;
+    Instant arrival_time;
     /// The next step may be taken at this time; kNever while the attach is at the store.
     Instant step_time;
     /// Since when the attached instance has been asked to answer, or the store has had `mark`.
@@ -58,6 +58,7 @@ class AttachQueue {
   };
   using AttachMap = std::map<ConnectionKey, std::deque<Attach>>;
 
+  Instant get_expiry(const Attach& attach) const;
   static void finish_attach(Instant now, Attach& attach, Result<AcceptedAttach> result);
   /// Returns whether the attach may replace the attached one. May refuse it, or set its step time.
   static bool contest_connection(Instant now, Attach& attach, ConnectionRecord& record);

@@ -409,7 +409,9 @@ void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
     discarded_audit_fields_[delivery->id] = {delivery->tag, delivery->payload.get_bytes().size(),
                                              delivery->retry.delivery_count, delivery->queue_time};
   }
-  free_delivery(std::move(delivery));
+  const std::uint64_t kept_charge =
+      has_ended() ? context_.fenced_messages.keep_message(*delivery) : 0;
+  free_delivery(std::move(delivery), kept_charge);
 }
 
 void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
@@ -669,6 +671,9 @@ void ConnectionRecord::begin_drain() {
 
 void ConnectionRecord::handle_end(Instant now) {
   if (std::exchange(state_, State::ended) == State::active) {
+    if (connection_ != nullptr && streams_.has_outstanding_messages()) {
+      context_.fenced_messages.start_retention(now, source_, connection_->get_attachment());
+    }
     detach_sender(now, {ErrorCode::fenced, "this receiver no longer owns the connection"});
     revoke_messages(now);
     context_.tag_writer.release_reservation(*this);

@@ -13,6 +13,7 @@
 #include "receiver/ownership/ownership_retention.hpp"
 #include "receiver/receipts/pending_receipts.hpp"
 #include "receiver/receipts/pending_tags.hpp"
+#include "store/receipts/watch_ownerships.hpp"
 
 namespace pullwire {
 
@@ -37,6 +38,8 @@ struct AttachState {
   std::optional<Instant> probe_time;
   /// The latest contest mark in the store, and when this receiver first read it.
   std::optional<std::pair<UniqueId, Instant>> contest;
+  /// The state that preceded the latest read of the connection's row, if that had no mark.
+  std::optional<ContestState> uncontested_state;
   /// Whether an attach of the connection waits or is at the store.
   bool is_pending = false;
   /// The ownership before this one, if only a clean restart of the store has ended it.

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kWatchInterval = 200ms;
 /// Each write compares the verdicts too, but only those before the first unsettled message.
 constexpr std::uint32_t kIntervalsPerVerdictCheck = 5;
+/// How many connections a request reads without a reason.
+constexpr std::size_t kRotationStep = 32;
 
 /// A restore into the open database can keep the ownership, and lose the latest verdicts.
 std::vector<StreamRange> list_stored_ranges(const ConnectionRecord& record) {
@@ -47,61 +49,108 @@ void apply_check(Instant now, Instant start_time, ConnectionRecord& record,
 
 }  // namespace
 
+bool OwnershipWatcher::needs_check(ConnectionRecord& record) const {
+  // A sender that has left may have another owner, and the queued messages hold memory.
+  return !contest_state_ || record.get_attach_state().uncontested_state != contest_state_ ||
+         (record.get_connection() == nullptr && record.has_outstanding_messages());
+}
+
+OwnershipWatcher::RecordList OwnershipWatcher::select_records(ConnectionKey& cursor) const {
+  RecordList records;
+  std::size_t rotated_count = 0;
+  auto entry = context_.records.upper_bound(cursor);
+  for (std::size_t count = 0; count < context_.records.size(); ++count, ++entry) {
+    entry = entry == context_.records.end() ? context_.records.begin() : entry;
+    const auto& [key, record] = *entry;
+    const bool is_rotated = record->is_active() && rotated_count < kRotationStep;
+    if (is_rotated) {
+      ++rotated_count;
+      cursor = key;
+    }
+    if (is_rotated || (record->is_active() && (is_full_comparison_due_ || needs_check(*record)))) {
+      records.push_back(record);
+    }
+  }
+  return records;
+}
+
 std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   storage_health_.check_stall(now, context_.events);
   if (now < watch_time_ || !context_.queue.is_store_shared()) {
     return nullptr;
   }
   watch_time_ = now + kWatchInterval;
-  if (is_request_out_) {
+  if (is_request_in_flight_) {
     context_.store_availability.record_wait(now, ++waited_interval_count_ * kWatchInterval);
     return nullptr;
   }
-  std::vector<std::shared_ptr<ConnectionRecord>> records;
+  const bool compares_verdicts =
+      request_count_ % kIntervalsPerVerdictCheck == 0 || is_full_comparison_due_;
+  RecordList records = select_records(compares_verdicts ? verdict_cursor_ : ownership_cursor_);
+  const auto has_session = [](const auto& entry) { return !entry.second.sessions.empty(); };
+  if (records.empty() && std::ranges::none_of(context_.senders, has_session) &&
+      !storage_health_.has_failed() && !context_.queue.has_failed_check()) {
+    context_.store_availability.clear_state();
+    return nullptr;
+  }
   std::vector<CheckOperation> operations;
-  for (const auto& [key, record] : context_.records) {
-    if (record->is_active()) {
-      records.push_back(record);
-      operations.push_back({key, record->get_source().ownership});
-      if (request_count_ % kIntervalsPerVerdictCheck == 0) {
-        operations.back().stored_ranges = list_stored_ranges(*record);
-      }
+  for (const auto& record : records) {
+    operations.push_back({record->get_source().key, record->get_source().ownership});
+    if (compares_verdicts) {
+      operations.back().stored_ranges = list_stored_ranges(*record);
     }
   }
-  if (operations.empty()) {
-    const bool has_session = std::ranges::any_of(
-        context_.senders, [](const auto& entry) { return !entry.second.sessions.empty(); });
-    if (!has_session && !storage_health_.has_failed() && !context_.queue.has_failed_check()) {
-      context_.store_availability.clear_state();
-      return nullptr;
-    }
-    // Without connections, only a check of no ownership can show whether the store works.
-    operations.emplace_back();
-  }
-  is_request_out_ = true;
+  is_request_in_flight_ = true;
   ++request_count_;
   waited_interval_count_ = 0;
   storage_health_.begin_request(now);
   return make_store_request(
-      check_ownerships, std::move(operations),
-      [this, now, records = std::move(records)](Instant time, const auto& /*operations*/,
-                                                const auto& results) {
-        is_request_out_ = false;
-        storage_health_.report_result(results ? Status() : results.error(), context_.events);
-        if (results) {
-          context_.queue.clear_failed_check(context_.events);
-          // After a late result, the next check begins at once, so that no further gap follows.
-          watch_time_ = std::min(watch_time_, now + kWatchInterval);
+      watch_ownerships, std::move(operations),
+      [this, now, records = std::move(records), compares_verdicts](
+          Instant time, const auto& /*operations*/, const Result<WatchResult>& result) {
+        if (result && compares_verdicts) {
+          is_full_comparison_due_ = !is_full_comparison_due_ &&
+                                    records.size() < context_.records.size() &&
+                                    std::ranges::any_of(result->checks, &CheckResult::is_fenced);
         }
-        if (results && !context_.receipt_writer.has_failed()) {
-          context_.store_availability.record_success(time, now);
-        } else {
-          context_.store_availability.record_failure(time);
-        }
-        for (std::size_t index = 0; results && index < records.size(); ++index) {
-          apply_check(time, now, *records[index], (*results)[index]);
-        }
+        finish_request(time, now, records, result);
       });
+}
+
+void OwnershipWatcher::finish_request(Instant now, Instant start_time, const RecordList& records,
+                                      const Result<WatchResult>& result) {
+  is_request_in_flight_ = false;
+  storage_health_.report_result(result ? Status() : result.error(), context_.events);
+  if (result && !context_.receipt_writer.has_failed()) {
+    context_.store_availability.record_success(now, start_time);
+  } else {
+    context_.store_availability.record_failure(now);
+  }
+  if (!result) {
+    // Every connection waits until the end of the outage is noticed.
+    watch_time_ = std::min(watch_time_, now + kStorageRetryInterval);
+    return;
+  }
+  context_.queue.clear_failed_check(context_.events);
+  const bool has_changed = std::exchange(contest_state_, result->contest_state) != contest_state_;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const CheckResult& check = result->checks[index];
+    records[index]->get_attach_state().uncontested_state =
+        check.contest_mark ? std::nullopt : contest_state_;
+    apply_check(now, start_time, *records[index], check);
+  }
+  // After a late result, the next check begins at once, so that no further gap follows.
+  watch_time_ = std::min(watch_time_, start_time + kWatchInterval);
+  for (const auto& [key, record] : context_.records) {
+    if (!record->is_active()) {
+      continue;
+    }
+    if (contest_state_ && record->get_attach_state().uncontested_state == contest_state_) {
+      record->handle_check(now, start_time, false);
+    } else if (has_changed && records.size() < context_.records.size()) {
+      watch_time_ = now;
+    }
+  }
 }
 
 }  // namespace pullwire

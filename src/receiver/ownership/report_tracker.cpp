@@ -92,7 +92,9 @@ std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now, bool is_s
   if (now < request_time_ || (has_read_store_ && !has_acknowledgements() && !is_poll_due)) {
     return nullptr;
   }
-  poll_time_ = now + kPollInterval;
+  // After the loss of a store, each of many small batches would list a row for every connection.
+  const bool lists_reports = !has_read_store_ || is_poll_due;
+  poll_time_ = lists_reports ? now + kPollInterval : poll_time_;
   std::vector<ReportAcknowledgement> acknowledgements;
   for (const auto& [id, key] : acknowledged_ids_) {
     acknowledgements.push_back({key, id});
@@ -102,15 +104,17 @@ std::unique_ptr<StoreRequest> ReportTracker::take_request(Instant now, bool is_s
   }
   request_time_ = kNever;
   return make_store_request(
-      exchange_reports, std::move(acknowledgements),
-      [this, now](Instant time, const std::vector<ReportAcknowledgement>& stored,
-                  const auto& pending) {
+      lists_reports ? exchange_reports : store_acknowledgements, std::move(acknowledgements),
+      [this, now, lists_reports](Instant time, const std::vector<ReportAcknowledgement>& stored,
+                                 const auto& pending) {
         request_time_ = pending ? time : time + kStorageRetryInterval;
         has_failed_ = !pending;
         if (!pending) {
           return;
         }
-        remove_absent_reports(now, *pending);
+        if (lists_reports) {
+          remove_absent_reports(now, *pending);
+        }
         if (!std::exchange(has_read_store_, true)) {
           for (const PendingReports& reports : *pending) {
             if (is_own_sender_(reports.key.sender_name)) {

@@ -232,6 +232,16 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
   return false;
 }
 
+bool Admission::admit_complete_message(std::uint64_t sequence, std::size_t size) {
+  const std::uint64_t charge = get_memory_charge(size);
+  if (is_suspended() || sender_.has_excess_entries || !fits_sender_limits(charge) ||
+      !context_.memory.try_reserve_unscheduled(charge)) {
+    return false;
+  }
+  reassembly_.admit_message(sequence, static_cast<std::uint32_t>(size), TransferClass::small);
+  return true;
+}
+
 void Admission::trim_frame() {
   revoke_from(reassembly_.get_admitted_sequence());
   reopening_sequence_ = reassembly_.get_admitted_sequence() + 1;

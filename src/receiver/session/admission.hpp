@@ -40,6 +40,9 @@ class Admission {
   /// For a frame whose message has no memory. Returns whether the frame can now be added.
   bool admit_on_arrival(Instant now, const DataFrame& frame);
 
+  /// For a message that needs no transfer. Returns whether it has got its memory.
+  bool admit_complete_message(std::uint64_t sequence, std::size_t size);
+
   /// Returns what to request from the budget, which may be empty. `receive_time`, here and below,
   /// is that of the session's latest packet.
   MemoryRequest take_request(Instant now, Instant receive_time);

@@ -193,6 +193,29 @@ bool Reassembly::add_frame(Instant now, Instant sender_start_time, const DataFra
   return true;
 }
 
+bool Reassembly::restore_message(std::uint64_t sequence, const FencedMessages::Message& message) {
+  const auto found = find_slot(sequence);
+  Slot& slot = found->second;
+  const std::span<const std::byte> bytes = message.payload.get_bytes();
+  if (!check_history({sequence, sequence + 1}, message.fingerprint) ||
+      !slot.contents.add_frame(
+          {.message_size = static_cast<std::uint32_t>(bytes.size()), .bytes = bytes})) {
+    return false;
+  }
+  missing_bytes_ -= bytes.size();
+  Delivery& delivery = *slot.delivery;
+  delivery.tag = message.tag;
+  delivery.fingerprint = message.fingerprint;
+  delivery.drop_time = message.drop_time;
+  delivery.transfer_time = message.transfer_time;
+  delivery.is_ordered = message.is_ordered;
+  delivery.has_headers = message.has_headers;
+  // Another owner may have handed it over, and a rollback of the store have removed every trace.
+  delivery.is_redelivered = true;
+  deliver_message(found);
+  return true;
+}
+
 void Reassembly::deliver_complete_messages() {
   for (auto next = slots_.begin(); next != slots_.end();) {
     if (const auto slot = next++;

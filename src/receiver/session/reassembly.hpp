@@ -63,6 +63,10 @@ class Reassembly {
   /// Requires `!needs_admission(frame.sequence)`. Returns false if the frame contradicts
   /// earlier ones.
   [[nodiscard]] bool add_frame(Instant now, Instant sender_start_time, const DataFrame& frame);
+  /// Like `add_frame`, for all of a message that has just been admitted. No missing message may
+  /// hold it back.
+  [[nodiscard]] bool restore_message(std::uint64_t sequence,
+                                     const FencedMessages::Message& message);
   /// Returns false if `sequences` are of another history than earlier messages of this attach,
   /// because the sender's memory was reverted. The arguments are as for a FingerprintChain.
   bool check_history(SequenceRange sequences, MessageFingerprint fingerprint) {

@@ -24,6 +24,8 @@ ReceiverConnection::ReceiverConnection(Instant now, ShardContext& context, Recei
       record_(accepted.record->shared_from_this()),
       id_(id),
       has_durable_outbox_(request.has_durable_outbox),
+      attachment_{session.get_id(), request.instance_id, sender_.admission_count},
+      has_fenced_messages_(context.fenced_messages.has_messages(record_->get_source().key)),
       reported_(request.confirmed),
       reported_count_(reported_.count_values()),
       reassembly_(context, *record_, std::move(accepted.done)),
@@ -176,7 +178,38 @@ void ReceiverConnection::handle_synced_outcomes(std::uint64_t synced_index,
   }
 }
 
+void ReceiverConnection::restore_messages(Instant now) {
+  has_fenced_messages_ = false;
+  bool has_restored = false;
+  FencedMessages::MessageMap messages =
+      context_.fenced_messages.take_messages(record_->get_source().key, attachment_);
+  // Each is freed once it is copied, so that the memory budget holds.
+  for (; !messages.empty(); messages.erase(messages.begin())) {
+    const auto& [sequence, message] = *messages.begin();
+    if (!reassembly_.needs_admission(sequence)) {
+      continue;
+    }
+    const StreamRecord& stream = record_->get_stream_table().find_stream(sequence);
+    if (stream.write.stream_id != message.stream_id ||
+        (message.is_ordered && reassembly_.has_gap_before(sequence)) ||
+        !admission_.admit_complete_message(sequence, message.payload.get_bytes().size())) {
+      break;
+    }
+    has_restored = true;
+    if (!reassembly_.restore_message(sequence, message)) {
+      break;
+    }
+  }
+  if (has_restored) {
+    // The kept ranges of the revocation tell the sender what it need not transmit.
+    revoke_window(now);
+  }
+}
+
 void ReceiverConnection::handle_waiting_list(Instant now, const WaitingFrame& frame) {
+  if (has_fenced_messages_) {
+    restore_messages(now);
+  }
   count_sender_entries(now, frame.sizes.size());
   admission_.handle_waiting_list(frame, get_admission_end());
 }
@@ -206,6 +239,9 @@ void ReceiverConnection::handle_cancellation(Instant now, CancelFrame frame) {
 
 Status ReceiverConnection::handle_data(Instant now, Instant sender_start_time,
                                        const DataFrame& frame) {
+  if (has_fenced_messages_) {
+    restore_messages(now);
+  }
   count_sender_entries(now, 1);
   if (frame.sequence >= get_end_sequence()) {
     return make_violation("has too many messages without an outcome");

@@ -21,6 +21,7 @@ class ReceiverConnection {
 
   ConnectionId get_id() const { return id_; }
   ReceiverSession& get_session() const { return session_; }
+  const FencedMessages::Attachment& get_attachment() const { return attachment_; }
   Admission& get_admission() { return admission_; }
   OutcomeLog& get_outcome_log() { return outcome_log_; }
   /// Returns the size of the oldest incomplete message, or 0.
@@ -86,6 +87,8 @@ class ReceiverConnection {
   void append_outcome(OutcomeRun run);
   /// Lets the store drop the replies and rejections that the sender has synced.
   void handle_synced_outcomes(std::uint64_t synced_index, std::uint64_t completed_sequence);
+  /// Lets the FencedMessages of the previous attach arrive again. The sender must be transmitting.
+  void restore_messages(Instant now);
   void count_sender_entries(Instant now, std::size_t frame_count);
 
   ShardContext& context_;
@@ -94,6 +97,8 @@ class ReceiverConnection {
   const std::shared_ptr<ConnectionRecord> record_;
   ConnectionId id_;
   const bool has_durable_outbox_;
+  const FencedMessages::Attachment attachment_;
+  bool has_fenced_messages_;
   /// The `receipts_lost` report of the attach reply, until the sender acknowledges it.
   std::optional<UniqueId> loss_report_id_;
   /// The sequences that the sender has confirmed or that are in the outcome log.

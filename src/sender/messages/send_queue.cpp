@@ -412,6 +412,13 @@ void SendQueue::rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequen
       return;
     }
     const Interval positions = get_positions(message);
+    // The receiver has it from an earlier attach, and would ignore its frames.
+    if (kept_sequences.contains(message.sequence) && message.may_repeat &&
+        message.sequence < get_announced_sequence()) {
+      mark_acked(positions);
+      missing_payloads_.erase({message.sequence, message.sequence + 1});
+      return;
+    }
     message.checksum.reset();
     if (message.is_unloaded) {
       missing_payloads_.insert_value(message.sequence);

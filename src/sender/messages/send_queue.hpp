@@ -180,7 +180,7 @@ class SendQueue {
   /// Queues the unacked part of `positions` ahead of new data, and returns its size.
   std::uint64_t mark_lost(Interval positions);
   /// Forgets that anything from `sequence` on was sent or acked, except the acked messages of
-  /// `kept_sequences`.
+  /// `kept_sequences`. A flagged one of those counts as acked, if it has been announced.
   void rewind_to(std::uint64_t sequence, const IntervalSet& kept_sequences = {});
   /// With `was_drained`, the receiver handed over no message that is still pending.
   void end_session(bool was_drained);

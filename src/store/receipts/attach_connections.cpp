@@ -12,6 +12,7 @@
 #include "store/receipts/rollback_reports.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
+#include "store/receipts/watch_ownerships.hpp"
 
 namespace pullwire {
 namespace {
@@ -914,14 +915,21 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           return lineage.error();
         }
         IndexChanges index_changes;
+        std::optional<UniqueId> new_mark;
         for (std::size_t index = 0; index < operations.size(); ++index) {
           results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
                                               transaction.get_incarnation(), index_changes));
           if (results.back()) {
             results.back()->lineage = *lineage;
+            // A contestant repeats its attach until the mark has expired.
+            if (results.back()->contest_mark &&
+                (rows[index].connection->is_changed || !rows[index].former_connections.empty())) {
+              new_mark = results.back()->contest_mark;
+            }
           }
         }
-        return apply_index_changes(cache, index_changes);
+        const Status published = new_mark ? publish_contest(cache, *new_mark) : Status();
+        return published ? apply_index_changes(cache, index_changes) : published;
       });
   return status ? Result(std::move(results)) : status.error();
 }

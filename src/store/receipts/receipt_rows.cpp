@@ -120,6 +120,10 @@ void visit_fields(auto& visit, Is<HorizonRow> auto& row) {
   visit(row.end_sequence, row.start_tick);
 }
 
+void visit_fields(auto& visit, Is<ContestRow> auto& row) {
+  visit(row.latest_mark);
+}
+
 class RowEncoder {
  public:
   explicit RowEncoder(std::string& output) : output_(output) {}
@@ -322,6 +326,8 @@ RowContent make_content(std::string_view key) {
       return ConnectionRow();
     case RowKind::fingerprint_page:
       return FingerprintPageRow();
+    case RowKind::contest:
+      return ContestRow();
     case RowKind::horizon:
       return HorizonRow();
     case RowKind::index:

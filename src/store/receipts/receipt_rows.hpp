@@ -18,6 +18,7 @@ enum class RowKind : char {
   fingerprint_page = 'f',
   horizon = 'h',
   index = 'i',
+  contest = 'm',
   reply_page = 'p',
   report = 'r',
   stream = 's',
@@ -162,10 +163,15 @@ struct HorizonRow {
   std::uint64_t start_tick = 0;
 };
 
+/// The store has at most one. See ContestState.
+struct ContestRow {
+  UniqueId latest_mark;
+};
+
 /// `std::monostate` stands for a row that does not exist.
 using RowContent =
     std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
-                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow>;
+                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);

@@ -127,6 +127,15 @@ void update_reports(const AttachOperation& operation, std::vector<StreamRange> l
                             std::move(reports.outbox_behind)};
 }
 
+Result<std::vector<PendingReports>> store_acknowledgements(
+    ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements) {
+  const Status status = run_transaction(store, TransactionKind::write,
+                                        [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
+                                          return acknowledge_reports(cache, acknowledgements);
+                                        });
+  return status ? Result(std::vector<PendingReports>()) : status.error();
+}
+
 Result<std::vector<PendingReports>> exchange_reports(
     ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements) {
   std::vector<PendingReports> pending;

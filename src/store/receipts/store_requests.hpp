@@ -171,5 +171,8 @@ Result<std::vector<std::optional<TagRow>>> write_tags(ReceiptStore& store,
 /// Stores `acknowledgements`, and then returns the reports that are still pending in the store.
 Result<std::vector<PendingReports>> exchange_reports(
     ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements);
+/// Like `exchange_reports`, but lists and returns no report.
+Result<std::vector<PendingReports>> store_acknowledgements(
+    ReceiptStore& store, std::span<const ReportAcknowledgement> acknowledgements);
 
 }  // namespace pullwire
