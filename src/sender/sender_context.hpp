@@ -55,7 +55,7 @@ struct SenderContext {
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
   /// How many sessions had data to send in the previous poll.
   std::uint32_t backlogged_count = 0;
-  /// How late the receivers have answered the polls of a FailoverDetector.
+  /// How late the receivers have answered handshakes and the polls of a FailoverDetector.
   PauseTracker reply_delays;
   OutboxWriter outbox;
   OutboxSpace outbox_space;

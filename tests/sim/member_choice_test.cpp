@@ -143,6 +143,26 @@ TEST_F(MemberChoiceTest, ConnectionsSoonReturnToAMemberThatWasFrozen) {
   EXPECT_EQ(count_connections(0), kGatewayCount);
 }
 
+TEST_F(MemberChoiceTest, StartWithSlowHandshakesMovesNothing) {
+  start_world();
+  for (std::uint32_t index = 0; index < kGatewayCount; ++index) {
+    world_->kill_sender(index);
+    world_->start_sender(index);
+  }
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.get_host().get_process().pause();
+  }
+  world_->run_for(700ms);
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.get_host().get_process().resume();
+    world_->run_for(100ms);
+  }
+  run_load(3s, 200ms);
+  for (ObservedSender& sender : world_->get_senders()) {
+    EXPECT_EQ(sender.get_event_count(EventKind::failed_over), 0U);
+  }
+}
+
 TEST_F(MemberChoiceTest, SinglePauseDoesNotDelayALaterFailover) {
   start_world();
   run_load_with_pause(900ms);

@@ -20,6 +20,7 @@ constexpr Duration kResolutionTimeout = 500ms;
 /// After a refusal, a handshake uses the backup uplinks only if the others are silent for this
 /// long.
 constexpr Duration kBackupHandshakeDelay = 1s;
+constexpr int kHandshakeRoundTripCount = 3;
 /// Covers the time between a connection's detach and its next attach.
 constexpr Duration kUnusedSessionTimeout = 5s;
 
@@ -345,6 +346,12 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
     end_attachment(now, attachment, error);
     return;
   }
+  // Nothing else tells a new sender that its receivers are busy. A later handshake may span an
+  // outage.
+  if (!std::exchange(has_had_session_, true)) {
+    context_.reply_delays.add_pause(
+        now, now - attachment.start_time - kHandshakeRoundTripCount * result->round_trip_time);
+  }
   session_address_ = result->peer.route.remote;
   parameters_ = *reply->session;
   expiry_time_ = now + result->peer.valid_for;
@@ -392,15 +399,17 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
   const bool has_route = session_ || handshake_;
   Instant deadline = kNever;
   for (Attachment* attachment : attachments_) {
-    const bool has_response = (session_ && !attachment->needs_handshake) ||
-                              (handshake_ && handshake_->client->has_response());
-    const Duration min_timeout = response_timeout_.get_minimum(attachment->start_time);
-    const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
-                             : has_route  ? std::max(attachment->response_timeout, min_timeout)
-                                          : kResolutionTimeout;
     if (attachment->reply) {
       continue;
     }
+    const bool has_response = (session_ && !attachment->needs_handshake) ||
+                              (handshake_ && handshake_->client->has_response());
+    const Duration min_timeout = std::max(
+        response_timeout_.get_minimum(attachment->start_time),
+        FailoverPolicy::get_suspicion_time(context_.reply_delays.get_recurring_pause(now)));
+    const Duration timeout = has_response ? std::max(kAttachTimeout, 4 * min_timeout)
+                             : has_route  ? std::max(attachment->response_timeout, min_timeout)
+                                          : kResolutionTimeout;
     if (now < attachment->start_time + timeout) {
       deadline = std::min(deadline, attachment->start_time + timeout);
       continue;

@@ -91,6 +91,7 @@ class ReceiverEndpoint {
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
   bool has_failed_attach_ = false;
+  bool has_had_session_ = false;
   /// Whether the latest handshake was refused, other than over a backup uplink.
   bool was_refused_ = false;
   ResponseTimeout response_timeout_;

@@ -414,7 +414,12 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
     return;
   }
   const std::size_t round = failure_count_++ / endpoints_.size();
-  select_next_receiver();
+  if (!was_unanswered || !is_group_member_ || !has_primary_) {
+    select_next_receiver();
+  } else {
+    // Each member's own connection tries it. If none has an answer, the cause is common to all.
+    receiver_index_ = find_open_alternative().value_or(0);
+  }
   // Only a whole round of failures backs off, so that a bad receiver does not delay a healthy one.
   const Duration backoff =
       !was_unanswered && failure_count_ % endpoints_.size() == 0
