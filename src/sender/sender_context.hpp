@@ -55,7 +55,8 @@ struct SenderContext {
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
   /// How many sessions had data to send in the previous poll.
   std::uint32_t backlogged_count = 0;
-  /// How late the receivers have answered handshakes and the polls of a FailoverDetector.
+  /// How late first handshakes and the polls of a FailoverDetector were answered, and how late the
+  /// sender's own timers ran.
   PauseTracker reply_delays;
   OutboxWriter outbox;
   OutboxSpace outbox_space;

@@ -141,6 +141,8 @@ class SenderCore {
   std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
+  /// What the latest `poll_transmit` returned.
+  Instant poll_deadline_ = kNever;
 };
 
 }  // namespace pullwire

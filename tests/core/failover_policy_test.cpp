@@ -119,6 +119,7 @@ TEST_F(FailoverPolicyTest, ReturnsOnlyToAPrimaryWhoseWaitIsNoLonger) {
   EXPECT_EQ(decide_return().action, Action::drain);
   receivers_[0].delays.peak_wait = 300ms;
   EXPECT_EQ(decide_return().action, Action::stay);
+  EXPECT_TRUE(decide_return().is_primary_slow);
   receivers_[1].delays.peak_wait = 300ms;
   EXPECT_EQ(decide_return().action, Action::drain);
   receivers_[0].has_working_store = false;

@@ -218,7 +218,8 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
       std::max(kMinSlowWait, get_peak_wait(receivers[messages.receiver_index]));
   return primary.has_working_store && get_peak_wait(primary) <= max_wait
              ? FailoverDecision{Action::drain, {0}}
-             : FailoverDecision();
+             : FailoverDecision{.is_primary_slow =
+                                    get_peak_wait(primary) > kMedianWaitFactor * max_wait};
 }
 
 void FailoverPolicy::postpone_return(Instant now) {
@@ -227,9 +228,9 @@ void FailoverPolicy::postpone_return(Instant now) {
   return_time_ = now + backoff + from_seconds(to_seconds(backoff) * random_.draw_fraction());
 }
 
-void FailoverPolicy::raise_return_backoff(bool has_left_slow_receiver) {
+void FailoverPolicy::raise_return_backoff(bool is_receiver_slow) {
   return_failure_count_ =
-      std::max(return_failure_count_ + 1, has_left_slow_receiver ? kSlowReturnExponent : 0);
+      std::max(return_failure_count_ + 1, is_receiver_slow ? kSlowReturnExponent : 0);
 }
 
 }  // namespace pullwire

@@ -56,6 +56,8 @@ struct FailoverDecision {
 
   Action action = Action::stay;
   std::vector<std::size_t> receiver_indexes;
+  /// Whether a return is refused because the primary is much slower.
+  bool is_primary_slow = false;
 };
 
 /// A connection leaves a receiver that is silent for longer than its recent pauses explain.
@@ -105,8 +107,9 @@ class FailoverPolicy {
                                  std::span<const ReceiverState> receivers) const;
   /// Starts the backoff before the next return.
   void postpone_return(Instant now);
-  /// A return has failed, or may not last. `has_left_slow_receiver` is for an `Action::move`.
-  void raise_return_backoff(bool has_left_slow_receiver = false);
+  /// A return has failed, or may not last. `is_receiver_slow` is for an `Action::move` and for
+  /// `is_primary_slow`.
+  void raise_return_backoff(bool is_receiver_slow = false);
   void reset_return_backoff() { return_failure_count_ = 0; }
 
  private:

@@ -619,7 +619,7 @@ Instant SenderConnection::finish_return_probe(Instant now, const PendingMessages
   endpoints_[0]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
   return_probe_.reset();
   if (decision.action == FailoverDecision::Action::stay) {
-    policy_.raise_return_backoff();
+    policy_.raise_return_backoff(decision.is_primary_slow);
     policy_.postpone_return(now);
   }
   apply_decision(now, decision);
