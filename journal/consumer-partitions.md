@@ -41,3 +41,12 @@ a sixteenth of the budget, and the other workers got nothing (`TheBacklogOfABloc
 | **The same, up to twice the work ahead in each 250 ms** | Chosen. A starved worker's rate can double in each period. |
 
 **Changed behaviour.** `Consumer::close` finishes only the batches that the workers have. Before, it applied all that the receiver had pulled.
+
+## Measurements
+
+One run each. With 40 gateways and a PostgreSQL consumer that takes half of 4,000 messages/s for 10 s, the receiver held 99 MiB at 639a5f2 and 34 MiB
+now, and a gateway's longest gap between confirmations fell from 4.2 to 2.2 s. The simulated `slow-consumer.toml`, which has no consumer, is unchanged
+by the rotation: p50 324 ms, and p99 9.04 s.
+
+**The queue's CPU was left alone.** At 10,000 messages/s from 100 gateways, `push_deliveries` and `pop_ready` had 0.7% of the samples of the I/O threads and
+the workers, and waking a thread 1.7%. `DeliverySource`'s atomics are inside the first figure. The I/O threads' transmissions had 27%.

@@ -39,3 +39,28 @@ An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 
 A message cost about 10 µs more than in C++. Each one imported a module and ran two constructors that are written in Python, and each
 bytes parameter imported another module. The objects are now filled through the C API, and are still the same dataclass. `set_reply` and `reject`
 converted the ids of the whole batch to find their message, which made a reply to every message quadratic.
+
+## Measurements
+
+`benchmarks/compare_consumers.py`: one sender keeps one worker busy, with 64-byte payloads and a primary key, in PostgreSQL 15 on tmpfs. Other jobs
+overloaded the machine, and runs of one variant differ by up to a factor of two. All of it was before the receipt log. The figures are µs of CPU for each message.
+
+**Each change alone,** at the server: the median and the range of four runs of 4 s, with the four variants running at the same time.
+
+| Batch | Neither | `insert_row` | Kept plans | Both |
+| --- | --- | --- | --- | --- |
+| 8 | 110 (85 to 140) | 114 (93 to 130) | 92 (66 to 104) | 80 (66 to 94) |
+| 64 | 29 (26 to 32) | 18 (17 to 20) | 24 (20 to 25) | 14 (12 to 17) |
+
+**Each interface,** at the consumer and at the server: medians of three alternating runs of 1 s, before and after all changes.
+
+| | C++ | C | Python |
+| --- | --- | --- | --- |
+| PostgreSQL, batches of 512, before | 9.2, 14.5 | 10.2, 15.2 | 22.2, 17.1 |
+| After | 6.0, 6.3 | 6.0, 5.9 | 9.1, 6.4 |
+| PostgreSQL, batches of 8, before | 77, 125 | 81, 110 | 79, 109 |
+| After | 104, 137 | 74, 88 | 97, 107 |
+| SQLite, batches of 512, before and after | 7.8; 7.9 | 7.9; 7.3 | 17.6; 10.8 |
+| SQLite, batches of 8, before and after | 47; 50 | 48; 46 | 59; 56 |
+
+With batches of 8 this series shows only noise, which is why the first table has simultaneous runs. The fixed cost of a transaction dominates there in every interface.
