@@ -68,8 +68,8 @@ void StatementCache::finish_pipeline(std::size_t success_count, std::string_view
   for (const std::string& key : erased_keys) {
     names_.erase(key);
   }
-  // The application has deallocated them, and may do so in every transaction.
-  if (error_state == kUnknownStatementName) {
+  // The application may also have deallocated them through the native handle.
+  if (!is_enabled_ || error_state == kUnknownStatementName) {
     is_enabled_ = false;
     names_.clear();
     retired_names_.clear();

@@ -21,6 +21,8 @@ class StatementCache {
 
   /// The session must belong to this connection for its whole life, which a pooler's may not.
   void enable() { is_enabled_ = true; }
+  /// Call it inside a pipeline that has deallocated the statements. `apply` may do so every time.
+  void disable() { is_enabled_ = false; }
 
   struct Lookup {
     /// Empty for the unnamed statement. It is valid until `finish_pipeline`.

@@ -50,10 +50,12 @@ TEST_F(KeptStatementsTest, AChangedTableRejectsNothing) {
 TEST_F(KeptStatementsTest, ApplyMayDeallocateAllStatements) {
   open_with([](sql::Transaction& transaction, std::uint64_t tag) {
     transaction.execute("DEALLOCATE ALL");
-    transaction.execute("INSERT INTO ledger (tag) VALUES ($1)", tag);
+    transaction.execute("INSERT INTO ledger VALUES ('', $1, pg_backend_pid())", tag);
   });
-  deliver_messages(0, 4);
-  EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "4");
+  deliver_messages(0, 6);
+  EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "6");
+  // Only the first unknown name may cost the worker its connection.
+  EXPECT_LE(std::stoi(query_value("SELECT count(DISTINCT row_index) FROM ledger")), 2);
 }
 
 TEST_F(KeptStatementsTest, StatementsBehindAFailedOneArePreparedLater) {
