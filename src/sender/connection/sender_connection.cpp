@@ -9,8 +9,8 @@ namespace {
 constexpr Duration kResponseTimeout = 5s;
 constexpr Duration kReconnectJitter = 50ms;
 constexpr Duration kRefusalBackoff = 100ms;
-/// A receiver reports an outage of its store within this time of a refusal.
-constexpr Duration kStoreReportDelay = 400ms;
+/// An outage of a receiver's store is reported within this time of the attach that it refuses.
+constexpr Duration kStoreReportDelay = 800ms;
 constexpr std::uint32_t kMaxBackoffExponent = 5;
 constexpr std::uint32_t kMaxFencedExponent = 7;
 /// A connection whose latest outcome is older does not leave a slow receiver before its next
@@ -167,7 +167,7 @@ Instant SenderConnection::update_state(Instant now) {
     }
     if (target_index || receiver_index_ != previous_index) {
       store_failover_.stop_search(now);
-      has_waited_for_store_ = false;
+      refused_attach_time_.reset();
     }
   }
   if (!attachment_ && !ledger_.is_stream_synced()) {
@@ -216,7 +216,7 @@ void SenderConnection::handle_reply(Instant now) {
   const AttachReply& reply = *attachment_->reply;
   state_ = State::paused;
   failure_count_ = 0;
-  has_waited_for_store_ = false;
+  refused_attach_time_.reset();
   // The previous receiver may still be running, and cannot learn of this one from its store.
   const bool has_other_store = ledger_.get_store_id().value_or(reply.store_id) != reply.store_id;
   if (has_other_store) {
@@ -390,11 +390,14 @@ Instant SenderConnection::check_store(Instant now, std::optional<std::size_t>& t
 
 bool SenderConnection::waits_for_store(Instant now) {
   const ReceiverEndpoint& endpoint = *endpoints_[receiver_index_];
-  // A quick refusal can precede the report.
-  const bool may_lack_report = !std::exchange(has_waited_for_store_, true) &&
-                               now < attachment_->start_time + 2 * kStoreReportDelay;
-  return endpoint.get_session() != nullptr && !is_diagnostic_ &&
-         (endpoint.get_store_monitor().has_failed() || may_lack_report);
+  const StoreMonitor& store = endpoint.get_store_monitor();
+  if (endpoint.get_session() == nullptr || is_diagnostic_) {
+    return false;
+  }
+  // A refusal can precede the report of an outage, or follow that of its end.
+  refused_attach_time_ = refused_attach_time_.value_or(attachment_->start_time);
+  return store.has_failed() ||
+         now < std::max(*refused_attach_time_, store.get_recovery_time()) + kStoreReportDelay;
 }
 
 void SenderConnection::handle_failed_attach(Instant now, const Error& error, bool was_unanswered) {
@@ -410,7 +413,7 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
   if (error.code == ErrorCode::store_unavailable && waits_for_store(now)) {
     // StoreFailover decides whether another receiver is better.
     const bool has_report = endpoints_[receiver_index_]->get_store_monitor().has_failed();
-    attach_time_ = has_report ? now : now + kStoreReportDelay;
+    attach_time_ = has_report ? now : now + kRefusalBackoff;
     return;
   }
   const std::size_t round = failure_count_++ / endpoints_.size();

@@ -147,8 +147,8 @@ class SenderConnection {
   FailoverDetector failover_detector_;
   FailoverPolicy policy_;
   StoreFailover store_failover_;
-  /// Whether the store has refused the latest attach, and the connection has stayed nevertheless.
-  bool has_waited_for_store_ = false;
+  /// The start of the first attach that this receiver's store has refused since the latest reply.
+  std::optional<Instant> refused_attach_time_;
   Duration last_round_trip_time_{};
   std::uint64_t connect_count_ = 0;
   std::uint32_t failure_count_ = 0;

@@ -9,8 +9,9 @@ constexpr Duration kMinAdvantage = 500ms;
 constexpr Duration kMinPollInterval = 50ms;
 /// A single address leads to another host only through a load balancer.
 constexpr Duration kSingleAddressProbeDelay = 5s;
-constexpr Duration kProbeBackoff = 250ms;
-constexpr std::uint32_t kMaxProbeExponent = 3;
+constexpr Duration kProbeBackoff = 125ms;
+/// The longest backoff keeps an otherwise unused session open.
+constexpr std::uint32_t kMaxProbeExponent = 4;
 
 }  // namespace
 
@@ -87,13 +88,10 @@ void StoreFailover::finish_probe(Instant now, std::size_t own_index) {
   }
   endpoints_[probe_index_]->remove_attachment(now, *probe_, {ErrorCode::closed});
   probe_.reset();
-  // Only a whole round of probes backs off, so that a bad receiver does not delay a healthy one.
-  const auto round = static_cast<std::uint32_t>(probe_count_ / endpoints_.size());
   const bool has_single_address = endpoints_.size() == 1 && !endpoints_[0]->has_several_hosts();
-  const Duration backoff = has_single_address
-                               ? kSingleAddressProbeDelay
-                               : kProbeBackoff * (1U << std::min(round, kMaxProbeExponent)) /
-                                     static_cast<std::int64_t>(endpoints_.size());
+  const Duration backoff =
+      has_single_address ? kSingleAddressProbeDelay
+                         : kProbeBackoff * (1U << std::min(probe_count_ - 1, kMaxProbeExponent));
   probe_time_ = now + backoff + from_seconds(to_seconds(backoff) * random_.draw_fraction());
 }
 
