@@ -24,7 +24,23 @@ void ArrivalCalendar::advance_to(Instant now, double rate) {
     get_slot(past - 1) = {};
   }
   current_index_ = index;
+  const double factor = bytes_per_tick_ / (rate * to_seconds(kGrantTick));
   bytes_per_tick_ = rate * to_seconds(kGrantTick);
+  // Reservations at a rate that was far too low would keep the link idle for seconds.
+  if (factor < 0.5) {
+    scale_reservations(factor);
+  }
+}
+
+void ArrivalCalendar::scale_reservations(double factor) {
+  double queue = get_slot(current_index_ - 1).queue *= factor;
+  for (std::int64_t index = current_index_; index < current_index_ + kSlotCount - 1; ++index) {
+    Slot& slot = get_slot(index);
+    slot.arrivals *= factor;
+    slot.queue = queue = std::max(0.0, queue + slot.arrivals - 1);
+  }
+  booked_index_ -=
+      (1 - factor) * std::max(0.0, booked_index_ - static_cast<double>(current_index_));
 }
 
 template <typename Visitor>

@@ -24,7 +24,8 @@ class ArrivalCalendar {
  public:
   ArrivalCalendar();
 
-  /// `rate` is in bytes per second, and applies to the reservations that follow.
+  /// `rate` is in bytes per second, and applies to the reservations that follow. If it is over
+  /// twice the previous rate, it applies to the earlier ones too.
   void advance_to(Instant now, double rate);
   /// Reserves `arrival` at its start, or else at the first later time up to `max_start`, so that
   /// the queue stays within `max_queue_bytes`. Returns that time, or kNever.
@@ -39,7 +40,7 @@ class ArrivalCalendar {
   void raise_queue(Duration queue_delay);
 
  private:
-  /// Both are link time in ticks, which stays valid when the rate changes.
+  /// Both are link time in ticks, which stays valid when the rate falls.
   struct Slot {
     double arrivals = 0;
     /// At the end of the slot.
@@ -47,6 +48,7 @@ class ArrivalCalendar {
   };
 
   Slot& get_slot(std::int64_t index);
+  void scale_reservations(double factor);
   /// Calls `visit(index, slot)` with the new contents of each slot that `arrival` changes, until it
   /// returns false. Returns whether every call returned true.
   template <typename Visitor>

@@ -70,10 +70,10 @@ std::optional<Duration> QueueMeter::finish_measurement(Instant now, Duration rou
   return delay;
 }
 
-void CapacityMeter::add_observation(const LinkObservation& observation) {
+double CapacityMeter::add_observation(const LinkObservation& observation) {
   const auto bytes = static_cast<double>(observation.data_bytes + observation.control_bytes);
   if (bytes == 0) {
-    return;
+    return 0;
   }
   // The observations of several shards overlap in time.
   const Instant end_time = std::max(train_end_time_, observation.last_arrival_time);
@@ -87,15 +87,16 @@ void CapacityMeter::add_observation(const LinkObservation& observation) {
                                      0.0, 1.0);
   const Duration duration = end_time - train_start_time_;
   if (duration < kMinTrainTime) {
-    return;
+    return 0;
   }
   const double rate = train_bytes_ / to_seconds(duration);
-  if (train_bytes_ >= kMinTrainBytes || rate < peak_rate_) {
-    peak_rate_ *= get_decay_factor(end_time - std::exchange(peak_time_, end_time), kLinkMemoryTime);
-    peak_rate_ = std::max(peak_rate_, rate);
-    train_start_time_ = end_time;
-    train_bytes_ = 0;
+  if (train_bytes_ < kMinTrainBytes && rate >= peak_rate_) {
+    return 0;
   }
+  peak_rate_ *= get_decay_factor(end_time - std::exchange(peak_time_, end_time), kLinkMemoryTime);
+  peak_rate_ = std::max(peak_rate_, rate);
+  train_start_time_ = end_time;
+  return std::exchange(train_bytes_, 0) >= kMinTrainBytes ? rate : 0;
 }
 
 bool CapacityMeter::is_link_busy() const {

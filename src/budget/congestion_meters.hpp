@@ -47,7 +47,8 @@ class QueueMeter {
 /// exactly as fast. So the fastest train measures the link, even under a light load.
 class CapacityMeter {
  public:
-  void add_observation(const LinkObservation& observation);
+  /// Returns the bytes per second of the train that `observation` ends, or 0.
+  double add_observation(const LinkObservation& observation);
   /// Returns the bytes per second of the fastest recent train.
   double get_peak_rate() const { return peak_rate_; }
   /// Returns whether the latest packets have arrived at nearly that rate.

@@ -18,6 +18,9 @@ constexpr double kBatchBytes = 32 * 1024;
 constexpr Duration kMaxBatchTime = 150ms;
 /// An overdraft delays an account for at most this long, at its share of the link or its rate cap.
 constexpr Duration kMaxRepaymentTime = 1s;
+/// A longer queue has to be measured. A prediction of it may rest on a rate that is far too low,
+/// which cannot rise while no grant is issued.
+constexpr Duration kMaxPredictedQueue = 100ms;
 
 /// Returns the time between an account's grants while the link is not congested.
 Duration get_grant_interval(const Demand& demand) {
@@ -34,6 +37,9 @@ double get_unspent_bytes(const Account& account, std::uint64_t bytes) {
 void GrantScheduler::set_limits(Instant now, const LinkLimits& limits) {
   limits_ = limits;
   limits_.max_queue_bytes = std::max(limits.max_queue_bytes, 2 * kMinGrantBytes);
+  limits_.buffer_bytes = std::min(
+      limits.buffer_bytes,
+      limits.rate * to_seconds(std::max(kMaxPredictedQueue, limits.distant_round_trip_time)));
   calendar_.advance_to(now, limits.rate);
 }
 

@@ -39,6 +39,8 @@ constexpr double kRateTolerance = 1.05;
 /// A signal is independent of the rate if it keeps half of its maximum while the delivery rate
 /// falls below this fraction of its maximum.
 constexpr double kResponseFraction = 0.55;
+/// A queue that this receiver causes lets no train arrive this many times faster than its rate.
+constexpr double kForeignDelayFactor = 8;
 /// A pause of an I/O thread that is this long may be a stall of the whole host.
 constexpr Duration kStallTime = 50ms;
 
@@ -155,7 +157,7 @@ std::optional<Duration> LinkController::update_rate(Instant now, std::size_t sha
     // packets that a stall of the whole host has released at once.
     loss_start_time_ = now + get_measurement_timeout(load_.round_trip_time);
   }
-  capacity_meter_.add_observation(observation);
+  check_train(capacity_meter_.add_observation(observation));
   check_losses(now, static_cast<double>(observation.data_bytes));
   const Duration delay = std::max(Duration(), network_delay_ - base_delay_) + socket_wait_;
 
@@ -232,6 +234,7 @@ void LinkController::handle_overflow(Instant now) {
   // Beside a flow that fills the buffer, a slow increase would only leave it the link.
   is_probing_lossy_ = 2 * rate > expected_rate && base_delay_ < get_target_delay();
   restore_rate_.reset();
+  is_limited_by_network_delay_ = false;
   loss_start_time_ = hold_end_time_ = now + response_time;
 }
 
@@ -264,6 +267,7 @@ void LinkController::decrease_rate(Instant now) {
     is_delay_repeated_ =
         interval_.start_time < restore_time_ + 2 * get_measurement_timeout(load_.round_trip_time);
   }
+  is_limited_by_network_delay_ = socket_wait_ == 0s && overflow_time_ < now - 1s;
   Episode& episode = *episode_;
   const double decay = get_decay_factor(now - interval_.start_time, load_.round_trip_time);
   episode.bytes = episode.bytes * decay + interval_.bytes;
@@ -301,6 +305,17 @@ void LinkController::check_episode(Instant now) {
     set_rate(std::min(episode.previous_rate, rate), episode.previous_rate);
     episode_.reset();
   }
+}
+
+void LinkController::check_train(double train_rate) {
+  if (!is_limited_by_network_delay_ || train_rate < kForeignDelayFactor * rate_) {
+    return;
+  }
+  if (episode_) {
+    base_delay_ = std::max(base_delay_, 2 * network_delay_);
+    episode_.reset();
+  }
+  set_rate(kAdoptedFraction * train_rate, train_rate);
 }
 
 void LinkController::restore_rate(Instant now) {

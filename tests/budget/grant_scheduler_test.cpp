@@ -28,6 +28,14 @@ TEST(ArrivalCalendarTest, MeasuredQueuePostponesReservationsUntilItDrains) {
   EXPECT_EQ(calendar.reserve_first_fit({kStart + 3ms, {}, 1000}, kStart + 1s, 4000), kStart + 5ms);
 }
 
+TEST(ArrivalCalendarTest, ReservationsShrinkWhenTheRateMultiplies) {
+  ArrivalCalendar calendar;
+  calendar.advance_to(kStart, 1e6);
+  calendar.force_reserve({kStart, {}, 2e6}, 4e6);
+  calendar.advance_to(kStart, 1e9);
+  EXPECT_EQ(calendar.reserve_first_fit({kStart, {}, 1000}, kStart + 5s, 4000), kStart + 1750us);
+}
+
 /// Senders that spend their credit at once, and report every millisecond.
 class GrantSchedulerTest : public testing::Test {
  protected:
@@ -129,6 +137,14 @@ TEST_F(GrantSchedulerTest, BacklogsKeepAnEighthBesideYoungData) {
     add_sender({.demand{.rate = kLinkRate, .round_trip_time = 50ms}, .reports_young_data = true});
   }
   EXPECT_GT(run_for(1s)[0], kLinkRate / 10);
+}
+
+TEST_F(GrantSchedulerTest, PredictedQueueDelaysGrantsByAtMostATenthOfASecond) {
+  add_backlogged_senders(1);
+  // The buffer holds 4 s of this rate.
+  scheduler_.set_limits(kStart, {1e6, 4e6, 200e3, 1e6, 1e6, 100ms});
+  scheduler_.add_unscheduled_bytes(kStart, 4'000'000);
+  EXPECT_GT(run_for(200ms)[0], 0);
 }
 
 TEST(FairQueueTest, RemovedAccountLeavesNoEntry) {
