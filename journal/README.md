@@ -62,6 +62,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The order of memory admission](memory-admission.md) | Current |
 | [A receiver that is short of CPU](overload.md) | Current |
 | [Scheduling delay is no overload](scheduling-delay.md) | Current |
+| [No grant for 4 s on an idle link](grant-stall.md) | Current |
+| [The order of the grants after an outage](backlog-recovery.md) | Current |
 | [Stalls after the world has healed](stalls.md) | Current |
 
 ## Security

@@ -13,6 +13,8 @@ namespace {
 constexpr double kMaxLeadBytes = 8_MiB;
 /// The part of the link that is guaranteed to the backlog class.
 constexpr double kBacklogShare = 0.125;
+/// Bounds the effect of one sender on the mean backlog.
+constexpr std::uint64_t kMaxCountedBacklog = 64_MiB;
 
 }  // namespace
 
@@ -27,14 +29,22 @@ FairQueue::Flow& FairQueue::get_flow(AccountIndex index) {
 void FairQueue::push_request(const Request& request) {
   Flow& flow = get_flow(request.index);
   flow.entry_number = ++last_entry_number_;
-  flow.queued_bytes = request.bytes;
+  flow.request = request;
+  flow.request.backlog = std::min(request.backlog, kMaxCountedBacklog);
   queued_bytes_ += request.bytes;
+  total_backlog_ += flow.request.backlog;
+  name_count_ += request.name_share;
   ++size_;
   if (request.is_young && flow.total_tag < virtual_time_ + kMaxLeadBytes) {
     young_entries_.push({flow.total_tag, flow.entry_number, request.index});
   } else {
     backlog_entries_.push({flow.backlog_tag, flow.entry_number, request.index});
   }
+}
+
+double FairQueue::get_relative_backlog(AccountIndex index) const {
+  return static_cast<double>(flows_[index].request.backlog * size_) /
+         static_cast<double>(total_backlog_ + 1);
 }
 
 bool FairQueue::is_backlog_next() const {
@@ -75,8 +85,12 @@ void FairQueue::charge_account(AccountIndex index, double bytes, double weight) 
 }
 
 void FairQueue::clear_request(Flow& flow) {
-  size_ -= std::exchange(flow.entry_number, 0) != 0 ? 1 : 0;
-  queued_bytes_ -= std::exchange(flow.queued_bytes, 0);
+  if (std::exchange(flow.entry_number, 0) != 0) {
+    --size_;
+    queued_bytes_ -= flow.request.bytes;
+    total_backlog_ -= flow.request.backlog;
+    name_count_ = size_ == 0 ? 0 : name_count_ - flow.request.name_share;
+  }
 }
 
 void FairQueue::remove_account(AccountIndex index) {

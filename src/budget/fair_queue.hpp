@@ -21,11 +21,18 @@ class FairQueue {
     bool is_young = false;
     /// Its part of `get_queued_bytes`.
     std::uint64_t bytes = 0;
+    /// See Demand.
+    std::uint64_t backlog = 0;
+    double name_share = 1;
   };
 
   bool empty() const { return size_ == 0; }
   std::size_t size() const { return size_; }
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
+  /// Returns the number of sender names that the requests stand for.
+  double get_name_count() const { return name_count_; }
+  /// Returns the account's backlog as a multiple of the mean. Requires `contains(index)`.
+  double get_relative_backlog(AccountIndex index) const;
   bool contains(AccountIndex index) const {
     return index < flows_.size() && flows_[index].entry_number != 0;
   }
@@ -52,7 +59,8 @@ class FairQueue {
     double backlog_tag = 0;
     /// Identifies its entry; 0 if it has none.
     std::uint64_t entry_number = 0;
-    std::uint64_t queued_bytes = 0;
+    /// Meaningful while it has an entry.
+    Request request;
   };
   struct Entry {
     double tag;
@@ -72,6 +80,8 @@ class FairQueue {
   std::uint64_t last_entry_number_ = 0;
   std::size_t size_ = 0;
   std::uint64_t queued_bytes_ = 0;
+  std::uint64_t total_backlog_ = 0;
+  double name_count_ = 0;
   double virtual_time_ = 0;
   /// The bytes that the backlog class is owed.
   double backlog_deficit_ = 0;

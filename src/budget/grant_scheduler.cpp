@@ -71,6 +71,9 @@ void GrantScheduler::update_demand(Instant now, AccountIndex index, const Demand
     account.rate_cap_time = now + from_seconds(to_seconds(account.rate_cap_time - now) * scale);
     account.schedule_time = kNever;
   }
+  if (account.get_ungranted_demand() == 0) {
+    account.is_young.reset();
+  }
   account.demand = demand;
   // A rate cap must not be charged for an offer from before it.
   account.unreserved_credit = demand.rate_cap != 0 ? 0 : account.unreserved_credit;
@@ -119,6 +122,7 @@ void GrantScheduler::issue_grants(Instant now, std::vector<AccountIndex>& grante
       queue_account(now, index);
     }
   }
+  recovery_.update_state(now, queue_.get_name_count(), limits_.session_count);
   while (!queue_.empty() && serve_next_account(now)) {
     blocked_time_ = now;
   }
@@ -170,7 +174,7 @@ void GrantScheduler::grant_excess_overdraft(Instant now, AccountIndex index) {
 
 void GrantScheduler::queue_account(Instant now, AccountIndex index) {
   grant_excess_overdraft(now, index);
-  const Account& account = accounts_[index];
+  Account& account = accounts_[index];
   const Demand& demand = account.demand;
   const Duration lead = demand.round_trip_time + get_grant_interval(demand);
   // A sender that does not spend what it has gets no more until it reports again.
@@ -189,12 +193,19 @@ void GrantScheduler::queue_account(Instant now, AccountIndex index) {
     return;
   }
   const Duration age = account.get_ungranted_demand() == 0 ? 0s : now - demand.unsent_time;
+  // In a recovery all backlogs have about the same age. Those that crossed the limit first would
+  // starve the others.
+  if (!account.is_young || !recovery_.is_active()) {
+    account.is_young = age < kMaxYoungAge + demand.round_trip_time;
+  }
   queue_.push_request(
       {.index = index,
-       .is_young = age < kMaxYoungAge + demand.round_trip_time,
+       .is_young = *account.is_young,
        .bytes = std::min(
            account.get_ungranted_demand(),
-           static_cast<std::uint64_t>(get_max_rate(demand) * to_seconds(demand.round_trip_time)))});
+           static_cast<std::uint64_t>(get_max_rate(demand) * to_seconds(demand.round_trip_time))),
+       .backlog = demand.backlog,
+       .name_share = demand.name_share});
 }
 
 bool GrantScheduler::is_light(AccountIndex index) const {
@@ -274,7 +285,9 @@ bool GrantScheduler::serve_next_account(Instant now) {
   account.pacing_rate = pacing_rate;
   account.is_congested =
       std::min(get_equal_share(), get_max_rate(demand)) < get_arrival_rate(demand);
-  queue_.pop_next(static_cast<double>(bytes), demand.weight);
+  queue_.pop_next(static_cast<double>(bytes),
+                  demand.weight * recovery_.get_weight_factor(queue_.get_relative_backlog(index),
+                                                              demand.message_size));
   add_grant(now, index, bytes, start - lead);
   queue_account(now, index);
   return true;

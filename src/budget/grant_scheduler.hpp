@@ -2,6 +2,7 @@
 #pragma once
 
 #include "budget/arrival_calendar.hpp"
+#include "budget/backlog_recovery.hpp"
 #include "budget/fair_queue.hpp"
 
 namespace pullwire {
@@ -19,6 +20,7 @@ struct LinkLimits {
   Duration distant_round_trip_time{};
   /// Each grant is large enough for this much time of its account's share.
   Duration min_grant_interval{};
+  std::size_t session_count = 0;
 };
 
 /// Serves the accounts in the order of a FairQueue. Each reserves the first arrival time at which
@@ -95,6 +97,7 @@ class GrantScheduler {
   LinkLimits limits_;
   ArrivalCalendar calendar_;
   FairQueue queue_;
+  BacklogRecovery recovery_;
   /// When to queue each account. Entries whose time is not its `schedule_time` are stale.
   MinHeap<std::pair<Instant, AccountIndex>> schedule_;
   MinHeap<Release> releases_;

@@ -62,6 +62,7 @@ class GrantSchedulerTest : public testing::Test {
         Demand& demand = senders_[index].demand;
         demand.spent = std::min(demand.target, accounts_[index].credit_limit);
         demand.target += static_cast<std::uint64_t>(senders_[index].offered_rate / 1000);
+        demand.backlog = demand.target - demand.spent;
         demand.unsent_time = senders_[index].reports_young_data ? now_ : demand.unsent_time;
         scheduler_.update_demand(now_, index, demand);
       }
@@ -137,6 +138,46 @@ TEST_F(GrantSchedulerTest, BacklogsKeepAnEighthBesideYoungData) {
     add_sender({.demand{.rate = kLinkRate, .round_trip_time = 50ms}, .reports_young_data = true});
   }
   EXPECT_GT(run_for(1s)[0], kLinkRate / 10);
+}
+
+TEST_F(GrantSchedulerTest, ManyBacklogsShareTheLinkByTheirSizesForFourSeconds) {
+  for (int index = 0; index < 40; ++index) {
+    // Each offers more than its equal share, and the first ten offer three times as much.
+    add_sender({{.rate = kLinkRate, .round_trip_time = 50ms}, index < 10 ? 12e6 : 4e6});
+  }
+  run_for(1s);
+  const std::vector<double> first_rates = run_for(2s);
+  EXPECT_NEAR(first_rates[0] / first_rates[10], 3, 0.5);
+  run_for(1500ms);
+  const std::vector<double> rates = run_for(2s);
+  EXPECT_NEAR(rates[0] / rates[10], 1, 0.1);
+}
+
+TEST_F(GrantSchedulerTest, RecoveryFollowsTheWeightsAndIgnoresAFalseAge) {
+  const Demand demand{.rate = kLinkRate, .round_trip_time = 50ms, .unsent_time = kStart - 2s};
+  for (int index = 0; index < 40; ++index) {
+    Sender sender{demand};
+    sender.demand.weight = index == 1 ? 3 : 1;
+    sender.demand.unsent_time -= index == 2 ? 28s : 0s;
+    add_sender(sender);
+  }
+  run_for(500ms);
+  const std::vector<double> rates = run_for(2s);
+  EXPECT_NEAR(rates[1] / rates[0], 3, 0.3);
+  EXPECT_NEAR(rates[2] / rates[0], 1, 0.1);
+}
+
+TEST_F(GrantSchedulerTest, SessionsOfOneNameStartNoRecovery) {
+  const AccountIndex other = add_sender({{.rate = kLinkRate, .round_trip_time = 50ms}});
+  for (int index = 0; index < 64; ++index) {
+    add_sender({{.message_size = 4_MiB,
+                 .rate = kLinkRate,
+                 .round_trip_time = 50ms,
+                 .weight = 1.0 / 64,
+                 .name_share = 1.0 / 64}});
+  }
+  run_for(500ms);
+  EXPECT_NEAR(run_for(2s)[other], kLinkRate / 2, kLinkRate / 10);
 }
 
 TEST_F(GrantSchedulerTest, PredictedQueueDelaysGrantsByAtMostATenthOfASecond) {

@@ -1,0 +1,32 @@
+// Shares the link by backlog while many senders catch up. See journal/backlog-recovery.md.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.hpp"
+
+namespace pullwire {
+
+/// After an outage, each sender's backlog is in proportion to its rate. Shares in proportion to the
+/// backlogs then send the oldest data first, without any sender's word on the age of its data.
+/// Equal shares would let the busiest senders fall further behind.
+///
+/// A recovery starts when many senders wait for the link. One that does not end soon is an
+/// overload, which is shared by the configured weights alone.
+class BacklogRecovery {
+ public:
+  /// `queued_name_count` sender names wait for the link, and `session_count` sessions are open.
+  void update_state(Instant now, double queued_name_count, std::size_t session_count);
+  bool is_active() const { return is_active_; }
+  /// Returns the factor on the weight of an account with `relative_backlog` times the mean backlog,
+  /// whose oldest partial message has `message_size`.
+  double get_weight_factor(double relative_backlog, std::uint64_t message_size) const;
+
+ private:
+  /// kNever while few senders wait.
+  Instant start_time_ = kNever;
+  bool is_active_ = false;
+};
+
+}  // namespace pullwire
