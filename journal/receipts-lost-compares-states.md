@@ -52,3 +52,5 @@ each once if the sender had a true verdict for it. Test: `ReceiptIsLostIfAnOlder
   rejections turn its verdict into `forgotten`, which looks like a withdrawal, and the list went on without an error. The row now keeps the range of such messages.
   This fits the one failure of the audit (seed 9203), whose records were not kept. Test: `RandomTagsTest`.
 - **A receiver's list ended early without an error,** since only a length of 1,024 showed a cut. The report now has a flag.
+- **A false `outbox_behind`** (seed 1000600001570 at `8569e57`). A restore removed the receipts of an outbox's early streams, and an older copy stored them again, so their indexes followed
+  those of the listed streams. The rule went by the index although the outbox remembered those streams. A remembered stream now counts as its own at any index. Test: `OutboxBehindTest.FollowsFromThePositions`.

@@ -95,10 +95,12 @@ bool is_outbox_behind(const std::vector<StreamRange>& streams, const AttachReply
       return is_recent;
     }
     const bool is_remembered = own_streams.covers_position(*position);
-    // This outbox has forgotten its own earlier streams, whose sequences are lower.
-    const bool is_forgotten = (oldest_listed_index ? position->index < *oldest_listed_index
-                                                   : is_remembered || position->is_migrated) &&
-                              position->settled_end <= streams.front().sequences.begin;
+    // This outbox has forgotten its own earlier streams, whose sequences are lower. One of them has
+    // a later index if a restore has removed its receipts, and an older copy has stored them again.
+    const bool is_earlier =
+        oldest_listed_index ? position->index < *oldest_listed_index : position->is_migrated;
+    const bool is_forgotten =
+        (is_remembered || is_earlier) && position->settled_end <= streams.front().sequences.begin;
     // It also omits finished streams between two listed ones.
     const auto next =
         std::ranges::lower_bound(streams, position->settled_end, {},
