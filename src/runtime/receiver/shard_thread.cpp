@@ -1,42 +1,18 @@
 #include "runtime/receiver/shard_thread.hpp"
 
+#include "runtime/receiver/tick_pacer.hpp"
 #include "wire/packet_header.hpp"
 
 namespace pullwire {
 namespace {
 
-// A busy thread runs once per tick instead of once per input, because a wake-up costs as much as
-// a dozen packets. A message waits for about two ticks, so a tick is a small part of the round
-// trip. See journal/receiver-threads.md.
-constexpr Duration kMaxTickInterval = 500us;
-constexpr int kTicksPerRoundTrip = 16;
-// A shorter tick would save few wake-ups.
-constexpr Duration kMinTickInterval = 100us;
+// A backlog in the sockets is read for this long, or for a tick, before the output is sent.
+constexpr Duration kMinReadTime = 500us;
+// With a longer one, more settlements would miss the next tick.
+constexpr Duration kMaxDeliveryPollInterval = 250us;
 // One read can hold a whole window of tiny messages. Passing them on in parts keeps their memory
 // in the cache, and lets the application work at the same time.
 constexpr std::size_t kMaxNewDeliveryCount = 512;
-
-/// Tells whether inputs come often enough for ticks to save wake-ups.
-class LoadMeter {
- public:
-  bool record_inputs(Instant now, std::size_t input_count) {
-    if (now >= window_end_) {
-      was_busy_ = input_count_ >= kBusyInputCount && now < window_end_ + kWindow;
-      window_end_ = now + kWindow;
-      input_count_ = 0;
-    }
-    input_count_ += input_count;
-    return was_busy_ || input_count_ >= kBusyInputCount;
-  }
-
- private:
-  static constexpr Duration kWindow = 10ms;
-  static constexpr std::size_t kBusyInputCount = 4 * kWindow / kMaxTickInterval;
-
-  Instant window_end_;
-  std::size_t input_count_ = 0;
-  bool was_busy_ = false;
-};
 
 }  // namespace
 
@@ -86,10 +62,11 @@ void ShardThread::run_loop() {
       poll_entries.push_back({.fd = descriptor, .events = POLLIN});
     }
   }
-  LoadMeter load_meter;
+  TickPacer tick_pacer;
+  Duration tick_interval{};
   while (true) {
     const Instant start_time = read_clock();
-    std::size_t input_count = read_sockets();
+    std::size_t input_count = read_sockets(start_time + std::max(tick_interval, kMinReadTime));
     const bool is_ending_ownerships = is_ending_ownerships_;
     // Settlements come last, so that those made during the reads leave with this round's packets.
     input_count += handle_mailbox();
@@ -102,18 +79,16 @@ void ShardThread::run_loop() {
     } else if (is_ending_ownerships_) {
       continue;
     }
-    const bool is_busy = load_meter.record_inputs(start_time, input_count);
-    const Duration tick_interval =
-        std::min(round_trip_time_ / kTicksPerRoundTrip, kMaxTickInterval);
-    const bool uses_ticks = is_busy && tick_interval >= kMinTickInterval;
+    tick_pacer.record_round(start_time, input_count, cpu_time_);
+    tick_interval = tick_pacer.get_tick_interval(round_trip_time_);
     // The application's threads then poll too, because a wake-up from another CPU costs more than
     // a timer's. They settle in time for the next tick.
-    poll_interval_ = uses_ticks ? tick_interval / 2 : 0s;
+    poll_interval_ = std::min(tick_interval / 2, kMaxDeliveryPollInterval);
     const Instant deadline = produce_output();
     if (deadline <= start_time) {
       continue;
     }
-    if (uses_ticks && input_count > 0) {
+    if (tick_interval > 0s && input_count > 0) {
       std::this_thread::sleep_until(start_time + tick_interval);
     } else {
       mailbox_.wait_for_input(poll_entries, deadline);
@@ -137,8 +112,7 @@ std::size_t ShardThread::handle_mailbox() {
   return input_count;
 }
 
-std::size_t ShardThread::read_sockets() {
-  const Instant end_time = read_clock() + kMaxTickInterval;
+std::size_t ShardThread::read_sockets(Instant end_time) {
   std::size_t datagram_count = 0;
   const Datapath::BatchHandler handle_batch = [&](std::span<Datagram> datagrams) {
     datagram_count += datagrams.size();
@@ -147,13 +121,13 @@ std::size_t ShardThread::read_sockets() {
       datagram_count += handle_mailbox();
     }
   };
-  bool has_more = true;
-  while (has_more && read_clock() < end_time) {
+  bool has_more = false;
+  do {
     has_more = false;
     for (const auto& datapath : datapaths_) {
       has_more |= datapath->read_datagrams(handle_batch);
     }
-  }
+  } while (has_more && read_clock() < end_time);
   return datagram_count;
 }
 

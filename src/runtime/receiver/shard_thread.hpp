@@ -49,7 +49,7 @@ class ShardThread {
   void run_loop();
   /// Both return the number of inputs.
   std::size_t handle_mailbox();
-  std::size_t read_sockets();
+  std::size_t read_sockets(Instant end_time);
   /// Returns the datagrams that remain after it has queued many messages.
   std::span<Datagram> dispatch_datagrams(std::span<Datagram> datagrams);
   void dispatch_datagram(Instant now, const Datagram& datagram);
