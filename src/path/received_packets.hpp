@@ -39,6 +39,12 @@ class ReceivedPackets {
                            std::span<std::byte> packet) const;
 
   bool empty() const { return numbers_.empty(); }
+  /// Starts loading the newest range into the cache.
+  [[gnu::always_inline]] void prefetch_ack_ranges() const {
+    if (!numbers_.empty()) {
+      __builtin_prefetch(&numbers_.back());
+    }
+  }
   /// Fills the ranges and the digest of `frame`. Requires a received packet.
   void fill_ack_ranges(AckFrame& frame) const;
 

@@ -424,7 +424,9 @@ std::uint8_t ReceiverSession::choose_reply_path() const {
 }
 
 void ReceiverSession::send_control(Instant now, TransmitQueue& output) {
+  peer_.protector->prefetch_seal_key();
   for (ReceiverPath& path : paths_) {
+    path.get_received_packets().prefetch_ack_ranges();
     path.revert_unvalidated_route(now, status_.round_trip_time);
   }
   control_time_ = kNever;

@@ -2,21 +2,28 @@
 
 #include <fmt/core.h>
 
+#include <bit>
+
 #include "base/prefetch.hpp"
 
 namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxSessionsPerSender = 64;
+constexpr std::size_t kCacheEntriesPerSession = 2;
 
 }  // namespace
 
 ReceiverSession* SessionTable::find_session(std::uint32_t number) {
-  if (recent_session_ == nullptr || recent_session_->get_id().number != number) {
+  CacheEntry& entry = get_cache_entry(number);
+  if (entry.session == nullptr || entry.number != number) {
     const auto found = sessions_.find(number);
-    recent_session_ = found == sessions_.end() ? nullptr : found->second.get();
+    if (found == sessions_.end()) {
+      return nullptr;
+    }
+    entry = {number, found->second.get()};
   }
-  return recent_session_;
+  return entry.session;
 }
 
 Status SessionTable::limit_sessions(Instant now, SenderRecord& sender) {
@@ -54,6 +61,9 @@ Result<SessionTable::OpenedSession> SessionTable::open_session(Instant now, Send
   auto& session = sessions_[id.number];
   session = std::make_unique<ReceiverSession>(now, context_, sender,
                                               SessionSetup{id, *account, std::move(peer)});
+  if (cache_.size() < kCacheEntriesPerSession * sessions_.size()) {
+    cache_.assign(std::bit_ceil(kCacheEntriesPerSession * sessions_.size()), {});
+  }
   return OpenedSession{session.get(), account->first_window};
 }
 
@@ -64,7 +74,7 @@ void SessionTable::end_session(Instant now, ReceiverSession& session, const Erro
 
 void SessionTable::remove_session(Instant now, ReceiverSession& session) {
   session.get_sender().active_time = now;
-  recent_session_ = nullptr;
+  get_cache_entry(session.get_id().number) = {};
   sessions_.erase(session.get_id().number);
 }
 
@@ -89,8 +99,8 @@ void SessionTable::prefetch_sessions(std::span<const Datagram> datagrams) {
     if (std::exchange(previous_number, number) == number) {
       continue;
     }
-    if (const auto found = sessions_.find(number); found != sessions_.end()) {
-      prefetch_objects(prefetched_sessions_.emplace_back(found->second.get()));
+    if (const ReceiverSession* session = find_session(number)) {
+      prefetch_objects(prefetched_sessions_.emplace_back(session));
     }
   }
   std::ranges::for_each(prefetched_sessions_, &ReceiverSession::prefetch_state);

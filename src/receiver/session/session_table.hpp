@@ -35,13 +35,20 @@ class SessionTable {
   void prefetch_sessions(std::span<const Datagram> datagrams);
 
  private:
+  struct CacheEntry {
+    std::uint32_t number = 0;
+    ReceiverSession* session = nullptr;
+  };
+
+  CacheEntry& get_cache_entry(std::uint32_t number) { return cache_[number & (cache_.size() - 1)]; }
   /// Frees a session slot of the sender name, or returns why there is none.
   Status limit_sessions(Instant now, SenderRecord& sender);
 
   ShardContext& context_;
   std::unordered_map<std::uint32_t, std::unique_ptr<ReceiverSession>> sessions_;
-  /// Caches the result of `find_session`.
-  ReceiverSession* recent_session_ = nullptr;
+  /// Results of `find_session`, by the low bits of the number. A lookup in `sessions_` takes three
+  /// dependent cache misses. The size is a power of two.
+  std::vector<CacheEntry> cache_{1};
   std::vector<const ReceiverSession*> prefetched_sessions_;
   TransmitQueue close_packets_;
 };

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <limits>
 
+#include "base/prefetch.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -84,6 +86,8 @@ FingerprintChain FingerprintChain::remove_first_entries(std::size_t count) {
 bool FingerprintChain::add_messages(SequenceRange sequences, MessageFingerprint fingerprint,
                                     bool keeps_samples) {
   const std::uint64_t last_sequence = sequences.end - 1;
+  // The binary search would miss these cache lines one after the other.
+  prefetch_objects(entries.data(), std::min(entries.size(), kSampleCount + 1));
   const std::size_t first_index = find_index(entries, sequences.begin);
   if (first_index != entries.size()) {
     const Entry& next = entries[first_index];
