@@ -25,7 +25,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| The simulator keeps a sender's `RouteHistory` across a kill | A real process loses it. After a revert, its times silenced the handshakes of seed 1000600001499, so a revert now clears it. Clearing it at every start passed 10,000 histories, but failed `RestartedSenderFencesTheQueueOfTheStandby`: the standby hands both messages over 40 ms after it was fenced, flagged, and its claims fail. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 

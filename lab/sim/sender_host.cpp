@@ -32,6 +32,8 @@ SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
 }
 
 Status SenderHost::start_process() {
+  // A new process has no history of the routes.
+  tls_handshakes_ = TlsClientHandshakeFactory(tls_engine_, random_);
   const OutboxNames names{config_.name, config_.outbox_name};
   SenderConfig core_config{.max_message_size = config_.max_message_size,
                            .sender_name = config_.name,

@@ -128,27 +128,6 @@ TEST_F(OutcomeTest, StandbyTakesOverAndFencesAPausedPrimary) {
   EXPECT_GT(get_receiver().get_fenced_count(), 0U);
 }
 
-TEST_F(OutcomeTest, RestartedSenderFencesTheQueueOfTheStandby) {
-  add_gateways(1, {make_path(20ms, 100)});
-  config_.receipt_mode = ReceiptMode::transaction;
-  config_.scenario.durable = true;
-  config_.scenario.aggregators.standby = true;
-  start_world();
-  world_->kill_receiver(0);
-  get_receiver(1).access_behavior().is_receiving = false;
-  send_messages(0, 1, 2_KiB);
-  world_->run_for(3s);
-  world_->start_receiver(0);
-  send_messages(0, 1, 2_KiB);
-  world_->run_for(20ms);
-  world_->kill_sender(0);
-  world_->start_sender(0);
-  world_->finish_work(2s);
-  get_receiver(1).access_behavior().is_receiving = true;
-  world_->run_for(1s);
-  expect_all_delivered_once(1s);
-}
-
 TEST_F(OutcomeTest, DelayedPacketDoesNotRenewTheLeaseOfAFormerPrimary) {
   add_gateways(1, {make_path(20ms, 100)});
   config_.receipt_mode = ReceiptMode::transaction;

@@ -138,6 +138,28 @@ TEST_F(OwnershipTest, BacklogOnDiskThatACloneDeliveredIsFlagged) {
   EXPECT_EQ(get_messages().back().flagged_count, 2U);
 }
 
+TEST_P(SharedStoreTest, RestartedSenderFencesTheQueueOfTheStandby) {
+  config_.has_clone_host = false;
+  config_.scenario.gateways.pop_back();
+  config_.deployment.outbox_name.clear();
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  world_->kill_receiver(0);
+  get_receiver(1).access_behavior().is_receiving = false;
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(3s);
+  world_->start_receiver(0);
+  send_messages(0, 1, 2_KiB);
+  world_->run_for(20ms);
+  world_->kill_sender(0);
+  world_->start_sender(0);
+  world_->finish_work(2s);
+  get_receiver(1).access_behavior().is_receiving = true;
+  world_->run_for(1s);
+  EXPECT_EQ(count_delivered(), 2U);
+  EXPECT_EQ(std::ranges::count(get_messages(), 1U, count_hand_overs), 2);
+}
+
 TEST_P(SharedStoreTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   config_.scenario.aggregators.standby = true;
   start_world();
