@@ -77,7 +77,7 @@ void BatchTransaction::call_apply(const Dialect& dialect, const ApplyFunction& a
     keep_error(applied.error());
   }
   inserts_.flush_rows();
-  rows_.queue_statement({dialect.end_apply});
+  rows_.queue_statement({.text = dialect.end_apply, .is_instant = true});
 }
 
 void BatchTransaction::queue_statement(std::string_view text, Row parameters) {

@@ -14,6 +14,13 @@ namespace pullwire::postgres {
   " SET enable_hashjoin = off SET enable_mergejoin = off"                                \
   " SET plan_cache_mode = force_generic_plan"
 
+// A restart or a failover changes the start time, and a restore the table's file or database.
+#define PULLWIRE_INCARNATION                                        \
+  " hashtextextended(concat_ws(' ',"                                \
+  "   encode(timestamptz_send(pg_postmaster_start_time()), 'hex')," \
+  "   pg_relation_filenode('pullwire_rows'),"                       \
+  "   (SELECT oid FROM pg_database WHERE datname = current_database())), 0) "
+
 /// The version is in the primary key, and each lookup asks for the highest, so that it visits one
 /// tuple however many old ones a snapshot keeps. That index cannot make a key unique, so
 /// pullwire_keys does.
@@ -22,6 +29,8 @@ inline constexpr std::array kCreateTables{
          key BYTEA NOT NULL, version BIGINT NOT NULL, value BYTEA NOT NULL,
          PRIMARY KEY (key, version)))",
     "CREATE TABLE IF NOT EXISTS pullwire_keys (key BYTEA PRIMARY KEY)",
+    // Compressing the entries of a receipt log would gain nothing.
+    "ALTER TABLE pullwire_rows SET (toast_tuple_target = 8160)",
     // Release 0.2.0 refuses these versions when it connects. If it is running, it can neither
     // attach nor write without that function.
     "UPDATE pullwire_store SET schema_version = schema_version + 2 WHERE schema_version <= 2",
@@ -31,17 +40,13 @@ inline constexpr std::array kCreateTables{
            SELECT FROM pullwire_rows WHERE key = k
            ORDER BY version DESC LIMIT 1 FOR NO KEY UPDATE) AS r;
        END $$)" PULLWIRE_FUNCTION_SETTINGS,
-    // A restart or a failover changes the start time, and a restore the table's file or database.
     R"(CREATE OR REPLACE FUNCTION pullwire_read_rows(keys BYTEA[])
        RETURNS TABLE (row_key BYTEA, row_version BIGINT, row_value BYTEA) AS $$ BEGIN
          RETURN QUERY
            SELECT r.* FROM unnest(keys) AS k, LATERAL (
              SELECT * FROM pullwire_rows WHERE key = k ORDER BY version DESC LIMIT 1) AS r
            UNION ALL
-           SELECT '', hashtextextended(concat_ws(' ',
-                    encode(timestamptz_send(pg_postmaster_start_time()), 'hex'),
-                    pg_relation_filenode('pullwire_rows'),
-                    (SELECT oid FROM pg_database WHERE datname = current_database())), 0), '';
+           SELECT '', )" PULLWIRE_INCARNATION R"(, '';
        END $$)" PULLWIRE_FUNCTION_SETTINGS,
     R"(CREATE OR REPLACE FUNCTION pullwire_list_rows(
          indexes BIGINT[], begin_keys BYTEA[], end_keys BYTEA[], limits BIGINT[])
@@ -72,6 +77,44 @@ inline constexpr std::array kCreateTables{
          IF changed_count <> cardinality(keys) THEN
            RAISE serialization_failure USING MESSAGE = 'a row of pullwire_rows has another version';
          END IF;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    // ON CONFLICT finds the previous entry without a plan, a snapshot or a predicate lock.
+    R"(CREATE OR REPLACE FUNCTION pullwire_append_entry(
+         log_key BYTEA, entry_index BIGINT, entry BYTEA, incarnation BIGINT)
+       RETURNS void AS $$ BEGIN
+         INSERT INTO pullwire_rows VALUES (log_key, entry_index, entry);
+         INSERT INTO pullwire_rows AS r SELECT log_key, entry_index - 1, '' WHERE entry_index > 0
+         ON CONFLICT (key, version) DO UPDATE SET value = '' WHERE substr(r.value, 1, 1) <> 'c';
+         IF FOUND OR incarnation <> )" PULLWIRE_INCARNATION R"( THEN
+           RAISE serialization_failure USING MESSAGE = 'a receipt log was retired or rolled back';
+         END IF;
+       END $$ LANGUAGE plpgsql)",
+    // A fold or a retirement may have deleted the last entry and its successors meanwhile.
+    R"(CREATE OR REPLACE FUNCTION pullwire_append_at_end(log_key BYTEA, entry BYTEA)
+       RETURNS void AS $$ DECLARE last_index BIGINT; BEGIN
+         LOOP
+           SELECT version INTO last_index FROM pullwire_rows WHERE key = log_key
+           ORDER BY version DESC LIMIT 1;
+           EXIT WHEN NOT FOUND;
+           INSERT INTO pullwire_rows VALUES (log_key, last_index + 1, entry) ON CONFLICT DO NOTHING;
+           CONTINUE WHEN NOT FOUND;
+           EXIT WHEN EXISTS (SELECT FROM pullwire_rows WHERE key = log_key AND version = last_index);
+           DELETE FROM pullwire_rows WHERE key = log_key AND version = last_index + 1;
+         END LOOP;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_read_entries(
+         log_keys BYTEA[], begin_indexes BIGINT[], end_indexes BIGINT[])
+       RETURNS TABLE (range_number BIGINT, entry_index BIGINT, entry BYTEA) AS $$ BEGIN
+         RETURN QUERY
+           SELECT q.n, r.* FROM unnest(log_keys, begin_indexes, end_indexes)
+                                WITH ORDINALITY AS q(k, b, e, n),
+           LATERAL (SELECT version, value FROM pullwire_rows
+                    WHERE key = q.k AND version >= q.b AND version < q.e ORDER BY version) AS r;
+       END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    R"(CREATE OR REPLACE FUNCTION pullwire_delete_entries(
+         log_key BYTEA, begin_index BIGINT, end_index BIGINT) RETURNS void AS $$ BEGIN
+         DELETE FROM pullwire_rows
+         WHERE key = log_key AND version >= begin_index AND version < end_index;
        END $$)" PULLWIRE_FUNCTION_SETTINGS,
     // Only row locks count: a process that holds a table lock is an administrator's. A row's xmax
     // names its holder, so that all holders end at once and not one after another.
@@ -110,6 +153,7 @@ inline constexpr std::array kCreateTables{
          END IF;
        END $$)" PULLWIRE_FUNCTION_SETTINGS};
 
+#undef PULLWIRE_INCARNATION
 #undef PULLWIRE_FUNCTION_SETTINGS
 
 /// The row lock makes a migration wait for the writes that have passed the check.
@@ -163,9 +207,11 @@ inline constexpr const char* kVerifySchema = R"(
     IF version IS NULL
        OR (SELECT count(*) FROM pg_index WHERE indrelid = ANY(tables) AND indisprimary)
           < cardinality(tables)
-       OR EXISTS (SELECT FROM unnest('{record_location, verify_location, lock_latest_rows, read_rows,
-                                       list_rows, replace_rows, terminate_blockers}'::text[]) AS name
-                  WHERE to_regproc('pullwire_' || name) IS NULL)
+       OR EXISTS (
+            SELECT FROM unnest('{record_location, verify_location, lock_latest_rows, read_rows,
+                                 list_rows, replace_rows, append_entry, append_at_end, read_entries,
+                                 delete_entries, terminate_blockers}'::text[]) AS name
+            WHERE to_regproc('pullwire_' || name) IS NULL)
        OR version = 3 AND NOT EXISTS (
             SELECT FROM pg_trigger WHERE tgrelid = tables[3] AND tgname = 'pullwire_migration') THEN
       RAISE object_not_in_prerequisite_state USING MESSAGE =

@@ -22,24 +22,6 @@ bool has_common_key(std::span<const std::string> keys, std::span<const std::stri
 
 }  // namespace
 
-KeyLockQueue::Lock::Lock(KeyLockQueue& queue, std::span<const std::string> keys, bool is_worker)
-    : queue_(queue) {
-  Entry entry{{keys.begin(), keys.end()}, is_worker};
-  std::unique_lock lock(queue.mutex_);
-  entry_ = queue.entries_.insert(queue.entries_.end(), std::move(entry));
-  queue.condition_.wait(lock, [&] {
-    return std::none_of(queue.entries_.begin(), entry_, [&](const Entry& earlier) {
-      return earlier.is_worker != is_worker && has_common_key(keys, earlier.keys);
-    });
-  });
-}
-
-KeyLockQueue::Lock::~Lock() {
-  const std::scoped_lock lock(queue_.mutex_);
-  queue_.entries_.erase(entry_);
-  queue_.condition_.notify_all();
-}
-
 void StoreActivity::mark_active(std::int64_t process_id) {
   const std::scoped_lock lock(mutex_);
   active_ids_.insert(process_id);

@@ -1,9 +1,7 @@
 // What the connections of one store and of its consumer know about each other.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
-#include <list>
 #include <map>
 #include <mutex>
 #include <set>
@@ -15,42 +13,9 @@
 
 namespace pullwire::sql {
 
-/// Serializes the transactions of this process that lock the same keys, in the order of arrival.
-/// Above READ COMMITTED, a worker takes its snapshot before its locks, and so fails if it has had
-/// to wait for a write of its receiver. Thread-safe.
-class KeyLockQueue {
- private:
-  struct Entry {
-    std::vector<std::string> keys;
-    bool is_worker = false;
-  };
-
- public:
-  /// A worker holds it until it has its row locks, and a write until it has ended.
-  class Lock {
-   public:
-    /// Waits for the earlier locks of the other kind that share one of the sorted `keys`.
-    Lock(KeyLockQueue& queue, std::span<const std::string> keys, bool is_worker);
-    Lock(const Lock&) = delete;
-    Lock& operator=(const Lock&) = delete;
-    ~Lock();
-
-   private:
-    KeyLockQueue& queue_;
-    std::list<Entry>::iterator entry_;
-  };
-
- private:
-  std::mutex mutex_;
-  std::condition_variable condition_;
-  std::list<Entry> entries_;
-};
-
 /// Thread-safe.
 class StoreActivity {
  public:
-  KeyLockQueue& get_key_lock_queue() { return key_lock_queue_; }
-
   /// A server process is active while it runs a transaction of the store's pool.
   void mark_active(std::int64_t process_id);
   void mark_idle(std::int64_t process_id);
@@ -61,7 +26,7 @@ class StoreActivity {
   std::string format_active_ids() const;
   std::string format_abandoned_ids() const;
 
-  /// Records the keys that the transaction of `worker` has locked.
+  /// Records the keys whose recalls wait for the open transaction of `worker`.
   void set_worker_keys(const void* worker, std::span<const std::string> keys);
   bool is_locked_by_worker(std::span<const std::string> keys) const;
   /// Records whether `worker` can use the database.
@@ -76,7 +41,6 @@ class StoreActivity {
     Status status;
   };
 
-  KeyLockQueue key_lock_queue_;
   mutable std::mutex mutex_;
   std::set<std::int64_t> active_ids_;
   /// The latest ones.

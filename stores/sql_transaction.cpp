@@ -160,16 +160,14 @@ Status RowTransaction::roll_back() {
 
 void append_commit(const Dialect& dialect, std::vector<Statement>& statements) {
   if (dialect.prepare_commit != nullptr) {
-    statements.push_back({dialect.prepare_commit});
+    statements.push_back({.text = dialect.prepare_commit, .is_instant = true});
   }
   statements.push_back({"COMMIT"});
 }
 
-Result<IsolationLevel> read_isolation_level(const Dialect& dialect, Connection& connection,
-                                            std::vector<Statement> statements) {
-  const char* check_level = dialect.serializable.check_level;
-  statements.push_back({check_level != nullptr ? check_level : "SELECT 0"});
-  auto rows = connection.run_statements(statements, {});
+Result<IsolationLevel> read_isolation_level(const Dialect& dialect, Connection& connection) {
+  const char* check_level = dialect.read_isolation_level;
+  auto rows = connection.run_statement({check_level != nullptr ? check_level : "SELECT 0"});
   return rows ? Result(static_cast<IsolationLevel>(take_integer(rows->at(0), 0))) : rows.error();
 }
 

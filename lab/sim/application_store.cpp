@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "lab/sim/log_store.hpp"
 #include "store/receipts/store_requests.hpp"
 
 namespace pullwire::sim {
@@ -48,7 +49,9 @@ ApplicationStore::ApplicationStore(const SeededSource& random)
                                    SeededSource(random).draw_value<UniqueId>(), true, true)) {}
 
 ApplicationStore::ApplicationStore(SeededSource random, std::shared_ptr<MemoryReceiptStore> memory)
-    : ObservedStore(memory), random_(std::move(random)), memory_(std::move(memory)) {}
+    : ObservedStore(std::make_shared<LogStore>(memory)),
+      random_(std::move(random)),
+      memory_(std::move(memory)) {}
 
 Result<std::unique_ptr<ReceiptTransaction>> ApplicationStore::begin_transaction(
     TransactionKind kind) {
@@ -67,12 +70,39 @@ Result<std::unique_ptr<ReceiptTransaction>> ApplicationStore::begin_transaction(
   return begin_with_fault(kind, fault);
 }
 
+Result<std::vector<ClaimResult>> ApplicationStore::claim_in_log(
+    LogWriter& log, std::span<const Receipt> receipts,
+    std::unique_ptr<ReceiptTransaction>& transaction) {
+  Result<std::vector<ClaimResult>> claims = std::vector(receipts.size(), ClaimResult::granted);
+  if (!log.grant_claims(receipts)) {
+    claims = log.check_out(*transaction, receipts);
+    transaction.reset();
+    if (!claims || std::ranges::count(*claims, ClaimResult::granted) != std::ssize(receipts)) {
+      return claims;
+    }
+    auto next = begin_transaction(TransactionKind::write);
+    if (!next) {
+      return next.error();
+    }
+    transaction = std::move(*next);
+  }
+  if (!log.append_claims(*transaction, receipts) || !log.append_replies(*transaction, receipts)) {
+    log.handle_failed_append();
+    return Error{ErrorCode::superseded, "the append has failed"};
+  }
+  return claims;
+}
+
 Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt> receipts,
-                                                         bool extends_receipts) {
+                                                         bool extends_receipts, LogWriter* log) {
   const std::vector<Receipt> claimed =
       extends_receipts ? extend_receipts(receipts) : std::vector(receipts.begin(), receipts.end());
-  const auto transaction = begin_transaction(TransactionKind::write);
-  const auto claims = transaction ? claim_receipts(**transaction, claimed) : transaction.error();
+  auto transaction = begin_transaction(TransactionKind::write);
+  if (!transaction) {
+    return transaction.error();
+  }
+  const auto claims = log != nullptr ? claim_in_log(*log, claimed, *transaction)
+                                     : claim_receipts(**transaction, claimed);
   if (!claims) {
     return claims.error();
   }
@@ -87,6 +117,15 @@ Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt
     }
   }
   const Status status = (*transaction)->commit();
+  transaction->reset();
+  if (status && log != nullptr) {
+    log->handle_commit();
+    std::vector<StoredRow> streams;
+    for (const Receipt& receipt : claimed) {
+      streams.push_back({make_stream_key(receipt.stream_id)});
+    }
+    observe_rows(std::move(streams), false);
+  }
   return status ? Result(ClaimResult::granted) : status.error();
 }
 

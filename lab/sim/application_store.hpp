@@ -4,6 +4,7 @@
 #include "lab/sim/observed_store.hpp"
 #include "lab/sim/random_source.hpp"
 #include "store/backends/memory_receipts.hpp"
+#include "store/receipt_log/log_writer.hpp"
 
 namespace pullwire::sim {
 
@@ -25,9 +26,10 @@ class ApplicationStore final : public ObservedStore {
   /// The application's transaction, which claims `receipts`, each of one message, and applies their
   /// messages. It rolls back at the first claim that is not granted, and returns that result. With
   /// `extends_receipts`, one receipt covers each run of consumed messages without replies.
+  /// With `log`, the claims go there, and the error `superseded` means that only the append failed.
   /// Fails with `invalid_argument` if a claim is granted although the database has that effect.
   Result<ClaimResult> commit_transaction(std::span<const Receipt> receipts,
-                                         bool extends_receipts = false);
+                                         bool extends_receipts = false, LogWriter* log = nullptr);
   Result<ClaimResult> commit_transaction(const Receipt& receipt) {
     return commit_transaction({&receipt, 1});
   }
@@ -48,6 +50,10 @@ class ApplicationStore final : public ObservedStore {
 
  private:
   ApplicationStore(SeededSource random, std::shared_ptr<MemoryReceiptStore> memory);
+
+  /// A checkout commits `transaction`, and then begins another if all claims are granted.
+  Result<std::vector<ClaimResult>> claim_in_log(LogWriter& log, std::span<const Receipt> receipts,
+                                                std::unique_ptr<ReceiptTransaction>& transaction);
 
   SeededSource random_;
   std::shared_ptr<MemoryReceiptStore> memory_;

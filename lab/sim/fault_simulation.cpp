@@ -227,6 +227,7 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
   if (has_batch_claims(seed)) {
     behavior.transaction_size = 16;
     behavior.extends_receipts = seed % 4 != 0;
+    behavior.log_seed = seed % 3 != 0 ? std::optional(seed) : std::nullopt;
   }
   if (get_world_variant(seed) == WorldVariant::reply_backlog) {
     behavior.reply_fraction = 1;

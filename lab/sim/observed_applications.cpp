@@ -362,8 +362,12 @@ void ObservedReceiver::commit_claims() {
   }
   std::vector<Receipt> receipts;
   std::ranges::transform(claims_, std::back_inserter(receipts), &HeldMessage::receipt);
+  if (behavior_.log_seed && !log_worker_) {
+    log_worker_.emplace(*store_, SeededSource(*behavior_.log_seed, {get_index()}));
+  }
   const Result<ClaimResult> claim =
-      store_->commit_transaction(receipts, behavior_.extends_receipts);
+      log_worker_ ? log_worker_->commit_transaction(receipts, behavior_.extends_receipts)
+                  : store_->commit_transaction(receipts, behavior_.extends_receipts);
   if (!claim && claim.error().code != ErrorCode::storage) {
     environment_.report_violation("P3: " + claim.error().message);
   }
@@ -413,6 +417,9 @@ void ObservedReceiver::observe_reply(const std::string& sender_name) {
 
 void ObservedReceiver::handle_stop(StopCause cause) {
   environment_.trace("R{} stops drained={}", get_index(), cause == StopCause::drain);
+  if (log_worker_) {
+    log_worker_->abandon_log();
+  }
   if (!host_.get_config().shared_store && !host_.get_config().is_durable) {
     oracle_.get_store(aggregator_).record_rollback();
   }

@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "lab/sim/application_store.hpp"
+#include "lab/sim/log_worker.hpp"
 #include "lab/sim/oracle.hpp"
 #include "lab/sim/payload_source.hpp"
 #include "lab/sim/receiver_host.hpp"
@@ -113,6 +113,8 @@ struct ConsumerBehavior {
   std::size_t transaction_size = 1;
   /// See ApplicationStore::commit_transaction.
   bool extends_receipts = false;
+  /// If set before the first message, the claims go to a LogWorker with this seed.
+  std::optional<std::uint64_t> log_seed;
 };
 
 class ObservedReceiver final : public ReceiverApplication {
@@ -166,6 +168,7 @@ class ObservedReceiver final : public ReceiverApplication {
   std::multimap<Duration, HeldMessage> held_;
   std::uint64_t held_bytes_ = 0;
   std::vector<HeldMessage> claims_;
+  std::optional<LogWorker> log_worker_;
   Duration next_batch_time_ = Duration::min();
   /// The end of the receive call in progress.
   std::optional<Duration> call_deadline_;

@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/check.hpp"
+#include "lab/sim/log_store.hpp"
 
 namespace pullwire::sim {
 
@@ -24,6 +25,7 @@ class ObservedStore::Transaction final : public ReceiptTransaction {
     return rows;
   }
   std::uint64_t get_incarnation() const override { return inner_->get_incarnation(); }
+  LogTable* get_log_table() override { return inner_->get_log_table(); }
   Result<std::uint64_t> read_lineage() override { return store_.lineage_; }
 
   Status write_rows(std::vector<StoredRow> rows) override {
@@ -42,7 +44,7 @@ class ObservedStore::Transaction final : public ReceiptTransaction {
     if (!written_rows_.empty() && store_.has_failed_commit_) {
       store_.acknowledge_all_rows();
     } else if (store_.observer_) {
-      store_.observer_(written_rows_, false);
+      store_.observe_rows(std::move(written_rows_), false);
     }
     return {};
   }
@@ -78,11 +80,22 @@ void ObservedStore::acknowledge_all_rows() {
   if (!observer_) {
     return;
   }
-  const auto transaction = inner_->begin_transaction(TransactionKind::read);
-  PW_CHECK(transaction);
-  const auto rows = (*transaction)->list_rows(std::array{RowRange{"", "\xff", SIZE_MAX}});
-  PW_CHECK(rows);
-  observer_(rows->front(), true);
+  std::vector<StoredRow> rows;
+  {
+    const auto transaction = inner_->begin_transaction(TransactionKind::read);
+    PW_CHECK(transaction);
+    auto listed = (*transaction)->list_rows(std::array{RowRange{"", "\xff", SIZE_MAX}});
+    PW_CHECK(listed);
+    rows = std::move(listed->front());
+  }
+  observe_rows(std::move(rows), true);
+}
+
+void ObservedStore::observe_rows(std::vector<StoredRow> rows, bool is_whole_store) {
+  if (observer_) {
+    add_logged_claims(*inner_, rows);
+    observer_(rows, is_whole_store);
+  }
 }
 
 }  // namespace pullwire::sim

@@ -40,6 +40,8 @@ class ObservedStore : public ReceiptStore {
                                                                CommitFault fault);
   /// Takes the present rows as durable, and passes them to the observer.
   void acknowledge_all_rows();
+  /// Passes `rows` to the observer, each stream row as it is now and with its logged claims.
+  void observe_rows(std::vector<StoredRow> rows, bool is_whole_store);
   /// Call it when the store may have lost a commit.
   void end_lineage() { ++lineage_; }
   /// Whether a commit has failed since the last one that wrote rows and succeeded.

@@ -28,14 +28,18 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
   const auto get_held_bytes = [this] {
     return consumer_->get_receiver().get_statistics().unconsumed_bytes;
   };
-  queue_batch({.apply = insert_messages}, {});
+  // The first claim of another sender needs a checkout, which waits before `apply` is called.
+  Sender sender = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(sender, {get_private_address()});
+  queue_batch({.apply = insert_messages, .worker_count = 1}, {});
+  wait_for_event(sender, EventKind::connected);
 
   const std::uint64_t message_bytes = get_held_bytes();
   const auto first_expiry = std::chrono::system_clock::now() + 1s;
   const auto second_expiry = first_expiry + 2s;
   for (const auto& [tag, expiry] : {std::pair(1U, first_expiry), std::pair(2U, second_expiry)}) {
     const SendOptions options{.tag = tag, .ordered = false, .expires_at = expiry};
-    ASSERT_THAT(connection_.send(make_payload(tag, 100), options), IsOk());
+    ASSERT_THAT(connection.send(make_payload(tag, 100), options), IsOk());
   }
   // On a stalled host the messages expire earlier in this sequence, which must not fail the test.
   const auto wait_unless_expired = [&](const std::function<bool()>& condition) {
@@ -56,7 +60,10 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
   first_lock.reset();
   std::this_thread::sleep_until(second_expiry + kAfterMargin);
   second_lock.reset();
-  EXPECT_THAT(collect_tags(3, Outcome::not_delivered), testing::ElementsAre(1, 2));
+  expect_delivered(sender_, 1);
+  for (const Completion& completion : collect_completions(sender, 2)) {
+    EXPECT_EQ(completion.outcome(), Outcome::not_delivered);
+  }
   EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "0");
 }
 

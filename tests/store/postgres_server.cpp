@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 #include <stdexcept>
 #include <thread>
 
@@ -12,6 +13,15 @@ namespace {
 
 /// The server refuses to run as root, so root runs it as the user "nobody".
 constexpr uid_t kNobodyId = 65534;
+
+void wait_until_ready(ChildProcess& process, const std::string& connection_string) {
+  while (PQping(connection_string.c_str()) != PQPING_OK) {
+    if (process.has_exited()) {
+      throw std::runtime_error("the server for " + connection_string + " exited during startup");
+    }
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+  }
+}
 
 }  // namespace
 
@@ -50,12 +60,19 @@ void PostgresServer::start_server(const std::string& listen_address) {
                            "--listen_addresses=" + listen_address, "--log_min_messages=fatal",
                            "--fsync=off", "--synchronous_commit=off", "--wal_writer_delay=10s"}),
       directory_.get_path() / "output");
-  while (PQping(get_connection_string().c_str()) != PQPING_OK) {
-    if (server_->has_exited()) {
-      throw std::runtime_error("postgres exited during startup");
-    }
-    std::this_thread::sleep_for(std::chrono::milliseconds(10));
-  }
+  wait_until_ready(*server_, get_connection_string());
+}
+
+std::string PostgresServer::start_pooler() {
+  std::ofstream(get_directory() / "pgbouncer.ini")
+      << "[databases]\npostgres = " << get_connection_string()
+      << "\n[pgbouncer]\nunix_socket_dir = " << get_directory().string()
+      << "\nlisten_port = 6432\nauth_type = any\npool_mode = session\n";
+  pooler_.emplace(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
+                  get_directory() / "output");
+  std::string pooled = get_connection_string() + " port=6432";
+  wait_until_ready(*pooler_, pooled);
+  return pooled;
 }
 
 void PostgresServer::stop_server() {

@@ -29,10 +29,13 @@ class PostgresServer {
   void crash_server();
   /// Ends it with a checkpoint.
   void stop_server();
+  /// Starts PgBouncer in session mode in front of it, and returns that connection string.
+  std::string start_pooler();
 
  private:
   TemporaryDirectory directory_;
   std::optional<ChildProcess> server_;
+  std::optional<ChildProcess> pooler_;
 };
 
 }  // namespace pullwire

@@ -56,21 +56,6 @@ class PostgresStore : public StoreTest<PostgresBackend> {
     return process_id;
   }
 
-  /// Starts PgBouncer in front of the server, and returns its connection string.
-  std::string start_pooler() {
-    const std::filesystem::path directory = backend_.server.get_directory();
-    std::ofstream(directory / "pgbouncer.ini") << fmt::format(
-        "[databases]\npostgres = {}\n[pgbouncer]\nunix_socket_dir = {}\nlisten_port = 6432\n"
-        "auth_type = any\npool_mode = session\n",
-        connection_string_, directory.string());
-    pooler_.emplace(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
-                    directory / "output");
-    std::string pooled = connection_string_ + " port=6432";
-    wait_until([&] { return PQping(pooled.c_str()) == PQPING_OK; });
-    return pooled;
-  }
-
-  std::optional<ChildProcess> pooler_;
   std::string connection_string_ = backend_.server.get_connection_string();
   TestConnection connection_;
 };
@@ -236,7 +221,7 @@ TEST_F(PostgresStore, OpeningCreatesAMissingFunction) {
 
 // Behind a pooler, PQbackendPID is not the id of the server process.
 TEST_F(PostgresStore, TakeoverEndsAPausedOwnerBehindPgBouncer) {
-  open_store(start_pooler());
+  open_store(backend_.server.start_pooler());
   const ConnectionHandle paused = pause_in_claim(connection_);
   EXPECT_EQ(connection_.read_outcomes(*store_), "");
 }
@@ -244,7 +229,7 @@ TEST_F(PostgresStore, TakeoverEndsAPausedOwnerBehindPgBouncer) {
 // A pooler may give the session, with its prepared statements, to another client.
 TEST_F(PostgresStore, StatementsStayPreparedOnlyWithoutAPooler) {
   for (const bool is_pooled : {false, true}) {
-    const std::string target = is_pooled ? start_pooler() : connection_string_;
+    const std::string target = is_pooled ? backend_.server.start_pooler() : connection_string_;
     postgres::PipelineConnection connection({PQconnectdb(target.c_str()), PQfinish}, kTestTimeout);
     ASSERT_THAT(connection.keep_statements(), IsOk());
     const auto rows = connection.run_statement({"SELECT count(*) FROM pg_prepared_statements"});
@@ -253,7 +238,7 @@ TEST_F(PostgresStore, StatementsStayPreparedOnlyWithoutAPooler) {
 }
 
 TEST_F(PostgresStore, APoolerWithoutItsServerDoesNotHideTheNextHost) {
-  open_store(start_pooler());
+  open_store(backend_.server.start_pooler());
   backend_.server.crash_server();
   const PostgresServer other;
   EXPECT_THAT(postgres::open_receipt_store({fmt::format(

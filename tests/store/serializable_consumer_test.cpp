@@ -90,20 +90,6 @@ TEST_F(SerializableConsumer, AWorkerNeedsOnlyItsOwnConnection) {
   consumer_.reset();
 }
 
-TEST_F(SerializableConsumer, AClaimLocksTheOwnershipAndChecksTheVersionOfItsReceipt) {
-  queue_batch({.apply = insert_messages}, {});
-  EXPECT_EQ(query_value(R"(SELECT count(*) - (SELECT count(*) FROM (
-                             SELECT FROM pullwire_rows FOR NO KEY UPDATE SKIP LOCKED) AS unlocked)
-                           FROM pullwire_rows)"),
-            "1");
-  ASSERT_TRUE(backend_.execute_sql(R"(
-    UPDATE pullwire_rows SET version = -version
-    WHERE key IN (SELECT key FROM pullwire_rows FOR NO KEY UPDATE SKIP LOCKED))"));
-  is_blocked_ = false;
-  wait_until([&] { return log_.contains("has another version"); });
-  EXPECT_EQ(query_value("SELECT count(*) - count(DISTINCT key) FROM pullwire_rows"), "0");
-}
-
 using ReloadedConsumer = ConsumerTest<PostgresBackend>;
 
 TEST_F(ReloadedConsumer, AWorkerNoticesThatTheDefaultLevelHasBecomeSerializable) {

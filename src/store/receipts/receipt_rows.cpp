@@ -60,7 +60,7 @@ void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
         row.outbox_behind_id, row.unlisted_message);
-  visit.visit_trailing(row.group_name);
+  visit.visit_trailing(row.group_name, row.checked_out_streams);
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);
@@ -77,6 +77,15 @@ void visit_fields(auto& visit, Is<FingerprintChain::Entry> auto& entry) {
 void visit_fields(auto& visit, Is<FormerPosition> auto& position) {
   visit(position.index, position.settled_end);
 }
+void visit_fields(auto& visit, Is<ConnectionKey> auto& key) {
+  visit(key.sender_name, key.outbox_name, key.connection_name);
+}
+void visit_fields(auto& visit, Is<Checkout> auto& checkout) {
+  visit(checkout.log_id, checkout.index, checkout.connection);
+}
+void visit_fields(auto& visit, Is<LogRow> auto& row) {
+  visit(row.first_index);
+}
 void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   // Earlier releases stored the sender's completed sequence here.
   std::uint64_t unused_sequence = 0;
@@ -86,7 +95,8 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
         row.replies.dropped, row.receipts.withdrawn_sequence, unused_sequence);
   std::vector<PendingMark> pending_marks;
   visit.visit_trailing(pending_marks, row.fingerprints.entries, row.former_position,
-                       row.receipts.untagged_sequences, row.undecided_sequences, row.moves);
+                       row.receipts.untagged_sequences, row.undecided_sequences, row.moves,
+                       row.checkout);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);
@@ -110,8 +120,7 @@ void visit_fields(auto& visit, Is<FingerprintPageRow> auto& row) {
 void visit_fields(auto& /*visit*/, Is<IndexRow> auto& /*row*/) {}
 void visit_fields(auto& /*visit*/, Is<std::monostate> auto& /*row*/) {}
 void visit_fields(auto& visit, Is<ReportRow> auto& row) {
-  visit(row.key.sender_name, row.key.outbox_name, row.key.connection_name, row.sender_loss,
-        row.receiver_loss, row.outbox_behind);
+  visit(row.key, row.sender_loss, row.receiver_loss, row.outbox_behind);
   if (row.outbox_behind) {
     visit.visit_trailing(row.outbox_behind->has_truncated_tags);
   }
@@ -332,6 +341,8 @@ RowContent make_content(std::string_view key) {
       return HorizonRow();
     case RowKind::index:
       return key.size() > sizeof(StreamId) ? IndexRow() : RowContent();
+    case RowKind::log:
+      return LogRow();
     case RowKind::reply_page:
       return ReplyPageRow();
     case RowKind::report:
@@ -369,6 +380,10 @@ std::string make_sender_key(RowKind kind, std::string_view sender_name) {
 
 std::string make_stream_key(const StreamId& stream_id) {
   return make_key(RowKind::stream, stream_id);
+}
+
+std::string make_log_key(const UniqueId& log_id) {
+  return make_key(RowKind::log, log_id);
 }
 
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence) {

@@ -18,6 +18,7 @@ enum class RowKind : char {
   fingerprint_page = 'f',
   horizon = 'h',
   index = 'i',
+  log = 'l',
   contest = 'm',
   reply_page = 'p',
   report = 'r',
@@ -36,7 +37,8 @@ struct UnlistedMessage {
   std::uint64_t max_tag = 0;
 };
 
-/// Changes only at an attach, a contest or a drain. Every write locks it.
+/// Changes only at an attach, a contest, a drain or the checkout of a new stream. Every write locks
+/// it.
 struct ConnectionRow {
   Ownership ownership;
   UniqueId instance_id;
@@ -53,6 +55,8 @@ struct ConnectionRow {
   /// As in the last accepted attach. Release 0.2.0 stored none, so a row without one may belong to
   /// any group.
   std::optional<std::string> group_name;
+  /// Includes all of its streams that have a Checkout. Ascending.
+  std::vector<StreamId> checked_out_streams;
 };
 
 struct StoredReply {
@@ -91,6 +95,21 @@ struct RecordedMove {
   std::uint64_t attach_number = 0;
 };
 
+/// A receipt log may have claims of the stream that its row lacks.
+struct Checkout {
+  UniqueId log_id;
+  /// The claims follow the entry with this index.
+  std::uint64_t index = 0;
+  /// The lock of this connection ends the checkout.
+  ConnectionKey connection;
+};
+
+/// Exists as long as its receipt log does.
+struct LogRow {
+  /// The earlier entries are folded.
+  std::uint64_t first_index = 0;
+};
+
 /// Created by the first accepted attach that lists the stream, or that has a move out of it.
 struct StreamRow {
   /// Returns StreamPosition::index.
@@ -119,6 +138,7 @@ struct StreamRow {
   IntervalSet undecided_sequences;
   /// Oldest first. None is ever removed, not even by a purge.
   std::vector<RecordedMove> moves;
+  std::optional<Checkout> checkout;
 
   void add_undecided_sequences(const IntervalSet& sequences) {
     for (const Interval& range : sequences) {
@@ -171,7 +191,7 @@ struct ContestRow {
 /// `std::monostate` stands for a row that does not exist.
 using RowContent =
     std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
-                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow>;
+                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow, LogRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
@@ -183,6 +203,7 @@ std::string make_unnamed_prefix(const ConnectionKey& key);
 /// The key of a horizon row, and the prefix of a sender's connection, index and report rows.
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);
+std::string make_log_key(const UniqueId& log_id);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// The keys of one stream sort by `end_sequence`.
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
@@ -198,7 +219,7 @@ std::string make_index_prefix(const ConnectionKey& key);
 /// Keys with one prefix sort by descending `index`.
 std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
                            const StreamId& stream_id);
-/// Takes the key of a stream row or an index row.
+/// Takes the key of a stream row or an index row. That of a log row gives the log's id.
 StreamId get_key_stream_id(std::string_view key);
 /// Takes the key of a connection row.
 std::string get_key_connection_name(std::string_view key);

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "store/receipt_log/log_replay.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -32,29 +34,56 @@ CachedRow& RowCache::request_locked_row(std::string key) {
 }
 
 Status RowCache::load_rows() {
-  if (!locked_keys_.empty()) {
-    std::ranges::sort(locked_keys_);
-    locked_keys_.erase(std::ranges::unique(locked_keys_).begin(), locked_keys_.end());
-    if (Status status = transaction_.lock_rows(std::exchange(locked_keys_, {})); !status) {
-      return status;
-    }
+  std::vector<std::string> locked_keys = std::exchange(locked_keys_, {});
+  std::ranges::sort(locked_keys);
+  locked_keys.erase(std::ranges::unique(locked_keys).begin(), locked_keys.end());
+  const std::vector<std::string> keys = std::exchange(requested_keys_, {});
+  const bool may_commit = held_keys_.empty() && !locked_keys.empty();
+  Status status = lock_rows(locked_keys);
+  status = status ? read_rows(keys) : status;
+  return status && resolves_checkouts_ ? resolve_checkouts(*this, locked_keys, keys, may_commit)
+                                       : status;
+}
+
+Status RowCache::lock_rows(std::span<const std::string> keys) {
+  if (resolves_checkouts_) {
+    held_keys_.insert(keys.begin(), keys.end());
   }
-  if (requested_keys_.empty()) {
-    return {};
-  }
-  const auto stored = transaction_.read_rows(requested_keys_);
+  return keys.empty() ? Status() : transaction_.lock_rows(keys);
+}
+
+Status RowCache::read_rows(std::span<const std::string> keys) {
+  const auto stored = keys.empty() ? std::vector<StoredRow>() : transaction_.read_rows(keys);
   if (!stored) {
     return stored.error();
+  }
+  for (const std::string& key : keys) {
+    if (CachedRow& row = rows_[key]; !row.is_changed) {
+      row = {};
+    }
   }
   for (const StoredRow& row : *stored) {
     const auto found = rows_.find(row.key);
     if (found == rows_.end()) {
       return Error{ErrorCode::storage, "the receipt store's read_rows returned another key"};
     }
-    fill_row(row, found->second);
+    if (!found->second.is_changed) {
+      fill_row(row, found->second);
+    }
   }
-  requested_keys_.clear();
   return {};
+}
+
+std::vector<std::string> RowCache::list_recallable_streams() const {
+  std::vector<std::string> keys;
+  for (const auto& [key, cached] : rows_) {
+    const auto* row = std::get_if<StreamRow>(&cached.content);
+    if (row != nullptr && row->checkout &&
+        is_locked(make_row_key(RowKind::connection, row->checkout->connection))) {
+      keys.push_back(key);
+    }
+  }
+  return keys;
 }
 
 void RowCache::create_row(std::string key, RowContent content) {
@@ -100,7 +129,7 @@ Status run_transaction(ReceiptStore& store, TransactionKind kind,
   if (!transaction) {
     return transaction.error();
   }
-  RowCache cache(**transaction);
+  RowCache cache(**transaction, LogAccess::resolve_checkouts);
   Status status = function(**transaction, cache);
   if (!status || kind == TransactionKind::read) {
     return status;

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 
 #include "store/receipts/receipt_rows.hpp"
 
@@ -32,10 +33,21 @@ struct CachedRow {
   bool is_changed = false;
 };
 
+enum class LogAccess : std::uint8_t {
+  /// `load_rows` adds the logged claims to each stream row, and recalls the streams of each locked
+  /// connection. The first call that locks a row may commit what the transaction has done so far.
+  resolve_checkouts,
+  /// A stream row with a checkout may lack claims.
+  none,
+};
+
 /// References to rows stay valid until `write_changes`.
 class RowCache {
  public:
-  explicit RowCache(ReceiptTransaction& transaction) : transaction_(transaction) {}
+  RowCache(ReceiptTransaction& transaction, LogAccess log_access)
+      : transaction_(transaction),
+        resolves_checkouts_(log_access == LogAccess::resolve_checkouts &&
+                            transaction.get_log_table() != nullptr) {}
 
   /// A row that was not requested before is filled by the next `load_rows`.
   CachedRow& request_row(std::string key);
@@ -53,8 +65,26 @@ class RowCache {
   /// Writes the changed rows and empties the cache.
   Status write_changes();
 
+  // The rest is for the receipt log.
+
+  ReceiptTransaction& get_transaction() const { return transaction_; }
+  /// Locks the sorted `keys` at once, without a recall.
+  Status lock_rows(std::span<const std::string> keys);
+  /// Reads the distinct `keys` at once, as they are stored. A changed row keeps its content.
+  Status read_rows(std::span<const std::string> keys);
+  bool is_locked(const std::string& key) const { return held_keys_.contains(key); }
+  /// Returns the keys of the cached stream rows whose checkouts a lock of this cache ends.
+  std::vector<std::string> list_recallable_streams() const;
+  /// The transaction holds the next index of this log, which therefore needs no recall.
+  void set_own_log(const UniqueId& log_id) { own_log_id_ = log_id; }
+  const std::optional<UniqueId>& get_own_log() const { return own_log_id_; }
+
  private:
   ReceiptTransaction& transaction_;
+  const bool resolves_checkouts_;
+  std::optional<UniqueId> own_log_id_;
+  /// The locked keys, if it resolves checkouts.
+  std::set<std::string> held_keys_;
   std::map<std::string, CachedRow> rows_;
   std::vector<std::string> locked_keys_;
   std::vector<std::string> requested_keys_;

@@ -175,6 +175,10 @@ ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
       !is_stream_writable(stream, key, write)) {
     return ClaimResult::fenced;
   }
+  // Only a consumer checks streams out, so this ownership is not the caller's.
+  if (stream.find_content<StreamRow>()->checkout) {
+    return ClaimResult::fenced;
+  }
   if (!list_written_outcomes(stream, write).empty()) {
     return ClaimResult::already_settled;
   }
@@ -308,7 +312,7 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
     CachedRow* connection;
     CachedRow* stream;
   };
-  RowCache cache(transaction);
+  RowCache cache(transaction, LogAccess::none);
   std::vector<Claim> claims;
   for (const Receipt& receipt : receipts) {
     const auto [begin, end] = receipt.sequences;
@@ -355,7 +359,7 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
 }
 
 Status store_replies(ReceiptTransaction& transaction, std::span<const Receipt> receipts) {
-  RowCache cache(transaction);
+  RowCache cache(transaction, LogAccess::none);
   std::vector<std::pair<const Receipt*, CachedRow*>> replies;
   for (const Receipt& receipt : receipts) {
     if (!receipt.reply.empty()) {

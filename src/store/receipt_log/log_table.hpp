@@ -1,0 +1,54 @@
+// What the receipt log needs from a database. docs/contributors/receipt-log.md has its rules.
+#pragma once
+
+#include "pullwire/receipts.hpp"
+
+namespace pullwire {
+
+/// Random.
+using LogId = UniqueId;
+
+/// The first byte of an entry. The values are stored and must not change.
+enum class LogEntryKind : char {
+  /// Only the log's writer appends this kind.
+  claims = 'c',
+  recall = 'r',
+  /// The log is being retired.
+  closing = 'x',
+};
+
+struct LogEntry {
+  bool has_kind(LogEntryKind kind) const { return bytes.starts_with(static_cast<char>(kind)); }
+
+  std::uint64_t index = 0;
+  std::string bytes;
+};
+
+/// The entries with `begin <= index < end`.
+struct LogRange {
+  LogId log_id;
+  std::uint64_t begin = 0;
+  std::uint64_t end = INT64_MAX;
+};
+
+/// The entries of all logs, in one ReceiptTransaction. An append waits for an open transaction that
+/// has inserted or deleted its index. A method may leave its error to a later read or the commit.
+class PULLWIRE_API LogTable {
+ public:
+  virtual ~LogTable() = default;
+
+  /// Fails unless `index` is free, the database has `incarnation`, and the previous entry, if
+  /// `index` is not 0, is of the kind `claims`.
+  virtual Status append_entry(const LogId& log_id, LogEntry entry, std::uint64_t incarnation) = 0;
+  /// Appends `bytes` directly after the log's last entry. Does nothing if the log has no entry.
+  virtual Status append_at_end(const LogId& log_id, std::string bytes) = 0;
+  /// Commits the transaction, which frees its locks, runs `append_at_end` in a transaction of its
+  /// own, and continues in a new one. Only the last commit makes all three durable.
+  virtual Status commit_at_end(const LogId& log_id, std::string bytes) = 0;
+  /// Returns the entries of each of `ranges`, ascending and as of one moment.
+  virtual Result<std::vector<std::vector<LogEntry>>> read_entries(
+      std::span<const LogRange> ranges) = 0;
+  virtual Status delete_entries(const LogRange& range) = 0;
+};
+
+}  // namespace pullwire

@@ -1,0 +1,147 @@
+#include "claim_writer.hpp"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "log_folder.hpp"
+#include "store/receipt_log/log_writer.hpp"
+
+namespace pullwire::sql {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+/// A longer interval saves writes of stream rows, and makes each recall read more entries.
+constexpr Duration kFoldInterval = 2s;
+/// For this long after a failed append, each append runs before `apply`, so that steady recalls do
+/// not waste its work.
+constexpr Duration kEagerAppendTime = 1s;
+/// Each recall ends a checkout, so so many failures in a row have another cause.
+constexpr int kMaxAppendAttemptCount = 32;
+
+class RowClaimWriter final : public ClaimWriter {
+ public:
+  Result<std::vector<ClaimResult>> claim_receipts(WorkerTransaction& rows,
+                                                  std::span<const Receipt> receipts) override {
+    rows.begin_apply();
+    return pullwire::claim_receipts(rows, receipts);
+  }
+  Status store_replies(WorkerTransaction& rows, std::span<const Receipt> receipts) override {
+    return pullwire::store_replies(rows, receipts);
+  }
+};
+
+/// Has one log for each database connection.
+class LogClaimWriter final : public ClaimWriter {
+ public:
+  explicit LogClaimWriter(ConsumerStore& store) : folder_(store) {}
+
+  Result<std::vector<ClaimResult>> claim_receipts(WorkerTransaction& rows,
+                                                  std::span<const Receipt> receipts) override {
+    if (const Status status = open_log(); !status) {
+      return status.error();
+    }
+    for (int attempt_count = 1;; ++attempt_count) {
+      Result<std::vector<ClaimResult>> claims = std::vector(receipts.size(), ClaimResult::granted);
+      if (!writer_->grant_claims(receipts)) {
+        is_eager_ = true;
+        rows.begin_checkout();
+        claims = writer_->check_out(rows, receipts);
+      }
+      if (!claims || std::ranges::count(*claims, ClaimResult::granted) != std::ssize(receipts)) {
+        return claims;
+      }
+      const Status appended = append_claims(rows, receipts);
+      if (appended) {
+        return claims;
+      }
+      handle_failed_claims();
+      if (attempt_count == kMaxAppendAttemptCount || !rows.roll_back_apply()) {
+        return Error{ErrorCode::storage, appended.error().message};
+      }
+    }
+  }
+
+  Status store_replies(WorkerTransaction& rows, std::span<const Receipt> receipts) override {
+    return writer_->append_replies(rows, receipts);
+  }
+
+  void handle_commit() override {
+    writer_->handle_commit();
+    is_eager_ = Clock::now() < eager_end_time_;
+    maintain_claims();
+  }
+
+  void handle_failed_claims() override {
+    if (writer_) {
+      writer_->handle_failed_append();
+    }
+    eager_end_time_ = Clock::now() + kEagerAppendTime;
+  }
+
+  void handle_closed_connection() override {
+    if (writer_) {
+      folder_.retire_current_log();
+      writer_.reset();
+    }
+  }
+
+  void maintain_claims() override {
+    if (const Clock::time_point now = Clock::now(); writer_ && now >= fold_time_) {
+      folder_.request_fold(writer_->prepare_fold());
+      fold_time_ = now + kFoldInterval;
+    }
+  }
+
+  void close() override {
+    handle_closed_connection();
+    folder_.finish_retirements();
+  }
+
+ private:
+  Status open_log() {
+    if (writer_) {
+      return {};
+    }
+    LogId log_id;
+    if (::getentropy(log_id.bytes.data(), log_id.bytes.size()) != 0) {
+      return Error{ErrorCode::storage, "cannot draw the id of a receipt log: getentropy failed"};
+    }
+    Status status = folder_.set_current_log(log_id);
+    if (status) {
+      writer_.emplace(log_id);
+      fold_time_ = Clock::now() + kFoldInterval;
+    }
+    return status;
+  }
+
+  Status append_claims(WorkerTransaction& rows, std::span<const Receipt> receipts) {
+    rows.begin_apply();
+    Status status = writer_->append_claims(rows, receipts);
+    rows.end_claims(writer_->get_connection_keys());
+    if (!status || !is_eager_) {
+      return status;
+    }
+    const auto result = rows.run_statements();
+    return result ? Status() : result.error();
+  }
+
+  LogFolder folder_;
+  std::optional<LogWriter> writer_;
+  Clock::time_point fold_time_;
+  /// Whether the append runs before `apply`. It does from each checkout to the next commit.
+  bool is_eager_ = false;
+  Clock::time_point eager_end_time_;
+};
+
+}  // namespace
+
+std::unique_ptr<ClaimWriter> create_claim_writer(ConsumerStore& store) {
+  if (store.get_database().dialect.has_receipt_log()) {
+    return std::make_unique<LogClaimWriter>(store);
+  }
+  return std::make_unique<RowClaimWriter>();
+}
+
+}  // namespace pullwire::sql

@@ -1,0 +1,89 @@
+#include "log_folder.hpp"
+
+#include <utility>
+
+namespace pullwire::sql {
+namespace {
+
+constexpr Duration kRetirementRetryInterval = 250ms;
+constexpr Duration kCollectionInterval = 3 * kMaxFoldInterval;
+
+}  // namespace
+
+Status LogFolder::set_current_log(const LogId& log_id) {
+  try {
+    if (!thread_.joinable()) {
+      thread_ = std::jthread(std::bind_front(&LogFolder::run_thread, this));
+    }
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::storage, std::string("cannot start a thread: ") + error.what()};
+  }
+  const std::scoped_lock lock(mutex_);
+  current_log_ = log_id;
+  last_index_ = 0;
+  return {};
+}
+
+void LogFolder::request_fold(std::uint64_t last_index) {
+  const std::scoped_lock lock(mutex_);
+  if (std::exchange(last_index_, last_index) != last_index) {
+    has_request_ = true;
+    changed_.notify_one();
+  }
+}
+
+void LogFolder::retire_current_log() {
+  const std::scoped_lock lock(mutex_);
+  former_logs_.push_back(std::exchange(current_log_, std::nullopt).value());
+  has_request_ = true;
+  changed_.notify_one();
+}
+
+void LogFolder::finish_retirements() {
+  thread_ = {};
+  retire_former_logs();
+}
+
+bool LogFolder::retire_former_logs() {
+  std::unique_lock lock(mutex_);
+  while (!former_logs_.empty()) {
+    const LogId log_id = former_logs_.back();
+    lock.unlock();
+    // A damaged log stays, and must not keep this thread busy.
+    if (const Status status = retire_log(store_, log_id);
+        !status && status.error().code != ErrorCode::corrupt_storage) {
+      return false;
+    }
+    lock.lock();
+    std::erase(former_logs_, log_id);
+  }
+  return true;
+}
+
+void LogFolder::run_thread(const std::stop_token& stop_token) {
+  DeadLogCollector collector;
+  Clock::time_point collection_time = Clock::now() + kMaxFoldInterval;
+  for (bool has_former_log = false;;) {
+    std::unique_lock lock(mutex_);
+    changed_.wait_for(lock, stop_token,
+                      has_former_log ? kRetirementRetryInterval : kMaxFoldInterval,
+                      [this] { return has_request_; });
+    if (stop_token.stop_requested()) {
+      return;
+    }
+    has_request_ = false;
+    const std::optional<LogId> log_id = current_log_;
+    const std::uint64_t last_index = last_index_;
+    lock.unlock();
+    has_former_log = !retire_former_logs();
+    if (log_id) {
+      std::ignore = fold_log(store_, *log_id, last_index);
+    }
+    if (const Clock::time_point now = Clock::now(); now >= collection_time) {
+      std::ignore = collector.retire_dead_logs(store_, now);
+      collection_time = now + kCollectionInterval;
+    }
+  }
+}
+
+}  // namespace pullwire::sql

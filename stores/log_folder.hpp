@@ -1,0 +1,45 @@
+// The thread that folds and retires the receipt logs of one worker, and those of dead workers.
+#pragma once
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "store/receipt_log/log_fold.hpp"
+
+namespace pullwire::sql {
+
+/// Nothing waits for its work, so it retries each failure and reports none. One thread may call it.
+class LogFolder {
+ public:
+  /// `store` outlives it.
+  explicit LogFolder(ReceiptStore& store) : store_(store) {}
+
+  /// Requires that there is no current log. The first call starts the thread.
+  Status set_current_log(const LogId& log_id);
+  /// `last_index` is as in `fold_log`.
+  void request_fold(std::uint64_t last_index);
+  /// Requires that there is a current log.
+  void retire_current_log();
+  /// Stops the thread, and tries once more to retire each former log.
+  void finish_retirements();
+
+ private:
+  using Clock = std::chrono::steady_clock;
+
+  void run_thread(const std::stop_token& stop_token);
+  /// Returns whether none is left.
+  bool retire_former_logs();
+
+  ReceiptStore& store_;
+  /// Guards the four members below.
+  std::mutex mutex_;
+  std::optional<LogId> current_log_;
+  std::uint64_t last_index_ = 0;
+  std::vector<LogId> former_logs_;
+  bool has_request_ = false;
+  std::condition_variable_any changed_;
+  std::jthread thread_;
+};
+
+}  // namespace pullwire::sql

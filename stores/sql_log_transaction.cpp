@@ -1,0 +1,67 @@
+#include "sql_log_transaction.hpp"
+
+namespace pullwire::sql {
+namespace {
+
+/// Returns the key of all entries of a log. No row of another kind has its first byte.
+Value make_entry_key(const LogId& log_id) {
+  return Blob{"\xffl" + std::get<Blob>(encode_id(log_id)).bytes};
+}
+
+}  // namespace
+
+Status LogTransaction::append_entry(const LogId& log_id, LogEntry entry,
+                                    std::uint64_t incarnation) {
+  queue_statement({get_dialect().log.append_entry,
+                   {make_entry_key(log_id), make_value(entry.index), Blob{std::move(entry.bytes)},
+                    make_value(incarnation)}});
+  return {};
+}
+
+Status LogTransaction::append_at_end(const LogId& log_id, std::string bytes) {
+  queue_statement(
+      {get_dialect().log.append_at_end, {make_entry_key(log_id), Blob{std::move(bytes)}}});
+  return {};
+}
+
+Status LogTransaction::commit_at_end(const LogId& log_id, std::string bytes) {
+  queue_lazy_commit();
+  queue_statement({get_dialect().begin_write});
+  Status status = append_at_end(log_id, std::move(bytes));
+  queue_lazy_commit();
+  queue_statement({get_dialect().begin_write});
+  return status;
+}
+
+Result<std::vector<std::vector<LogEntry>>> LogTransaction::read_entries(
+    std::span<const LogRange> ranges) {
+  Statement statement{get_dialect().log.read_entries};
+  for (const LogRange& range : ranges) {
+    statement.batch.push_back(
+        {make_entry_key(range.log_id), make_value(range.begin), make_value(range.end)});
+  }
+  auto rows = ranges.empty() ? std::vector<Row>() : run_query(std::move(statement));
+  if (!rows) {
+    return rows.error();
+  }
+  std::vector<std::vector<LogEntry>> entries(ranges.size());
+  for (Row& row : *rows) {
+    entries.at(std::get<std::int64_t>(row.at(0)) - 1)
+        .push_back({static_cast<std::uint64_t>(std::get<std::int64_t>(row.at(1))),
+                    std::move(std::get<Blob>(row.at(2)).bytes)});
+  }
+  return entries;
+}
+
+Status LogTransaction::delete_entries(const LogRange& range) {
+  queue_statement({get_dialect().log.delete_entries,
+                   {make_entry_key(range.log_id), make_value(range.begin), make_value(range.end)}});
+  return {};
+}
+
+void LogTransaction::queue_lazy_commit() {
+  queue_statement({get_dialect().log.prepare_lazy_commit});
+  queue_statement({"COMMIT"});
+}
+
+}  // namespace pullwire::sql

@@ -1,0 +1,65 @@
+#include "worker_transaction.hpp"
+
+#include <utility>
+
+namespace pullwire::sql {
+
+Status WorkerTransaction::commit() {
+  queue_lazy_commit();
+  const auto rows = run_own_statements();
+  return rows ? Status() : rows.error();
+}
+
+void WorkerTransaction::begin_apply() {
+  for (const char* text : get_dialect().begin_apply) {
+    queue_statement({.text = text, .is_instant = true});
+  }
+  has_begun_apply_ = true;
+}
+
+void WorkerTransaction::end_claims(std::span<const std::string> connection_keys) {
+  get_last_statement().success_flag = &has_claims_;
+  connection_keys_ = connection_keys;
+  has_ended_claims_ = true;
+}
+
+Status WorkerTransaction::roll_back_apply() {
+  std::vector<Statement> statements{{"ROLLBACK"}};
+  if (get_dialect().reset_session != nullptr) {
+    statements.push_back({get_dialect().reset_session});
+  }
+  const auto rows = is_open_ ? connection_.run_statements(statements, {}) : std::vector<Row>();
+  publish_keys({});
+  has_begun_apply_ = is_open_ = has_ended_claims_ = has_sent_claims_ = has_claims_ = false;
+  return rows ? Status() : rows.error();
+}
+
+Result<std::vector<Row>> WorkerTransaction::run_statements() {
+  is_open_ = has_begun_apply_;
+  has_sent_claims_ = has_ended_claims_;
+  // A transaction of one round trip is usually too short to be worth it.
+  if (has_sent_claims_ && !is_commit_queued()) {
+    publish_keys(connection_keys_);
+  }
+  return LogTransaction::run_statements();
+}
+
+Status WorkerTransaction::handle_wait(Duration wait_time) {
+  if (has_sent_claims_) {
+    publish_keys(connection_keys_);
+  }
+  // Only a receiver blocks a claim. What blocks `apply` may be any client.
+  if (!has_claims_ && get_dialect().has_receipt_log()) {
+    store_.terminate_stalled_blockers(process_id_, wait_time);
+  }
+  return {};
+}
+
+void WorkerTransaction::publish_keys(std::span<const std::string> keys) {
+  if (std::exchange(has_published_keys_, !keys.empty()) != !keys.empty()) {
+    store_.get_activity().set_worker_keys(&connection_, keys);
+    store_.application_locks->set_keys(&connection_, keys, std::chrono::steady_clock::now());
+  }
+}
+
+}  // namespace pullwire::sql

@@ -1,0 +1,52 @@
+// The statements of one attempt of a consumer's worker to commit a batch.
+#pragma once
+
+#include "sql_log_transaction.hpp"
+#include "sql_receipt_store.hpp"
+
+namespace pullwire::sql {
+
+/// Tells the store which connections its open transaction blocks, and ends stalled transactions
+/// that block its claims.
+class WorkerTransaction final : public LogTransaction {
+ public:
+  WorkerTransaction(ConsumerStore& store, Connection& connection, std::int64_t process_id)
+      : LogTransaction(store.get_database().dialect, connection, {}),
+        store_(store),
+        connection_(connection),
+        process_id_(process_id) {}
+  WorkerTransaction(const WorkerTransaction&) = delete;
+  WorkerTransaction& operator=(const WorkerTransaction&) = delete;
+  ~WorkerTransaction() override { publish_keys({}); }
+
+  void begin_checkout() { queue_statement({get_dialect().begin_write}); }
+  /// Commits a checkout. The commit of its first claim makes it durable.
+  Status commit() override;
+  void begin_apply();
+  /// Says that the claims hold if the statements that are queued now succeed. From then on, the
+  /// transaction blocks the recalls of `connection_keys`, which must outlive it.
+  void end_claims(std::span<const std::string> connection_keys);
+  /// Whether the statements before `end_claims` were sent, and are not known to have succeeded.
+  bool has_unconfirmed_claims() const { return has_sent_claims_ && !has_claims_; }
+  /// Does nothing if no statement was sent since `begin_apply`.
+  Status roll_back_apply();
+
+  Result<std::vector<Row>> run_statements() override;
+
+ private:
+  Status handle_wait(Duration wait_time) override;
+  void publish_keys(std::span<const std::string> keys);
+
+  ConsumerStore& store_;
+  Connection& connection_;
+  std::int64_t process_id_;
+  std::span<const std::string> connection_keys_;
+  bool has_published_keys_ = false;
+  bool has_begun_apply_ = false;
+  bool is_open_ = false;
+  bool has_ended_claims_ = false;
+  bool has_sent_claims_ = false;
+  bool has_claims_ = false;
+};
+
+}  // namespace pullwire::sql

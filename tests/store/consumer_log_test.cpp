@@ -1,0 +1,116 @@
+// A PostgreSQL consumer's receipt log: recalls during `apply`, frozen workers and lost connections.
+#include "tests/store/consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+struct LogBackend : PostgresBackend {
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return postgres::open_consumer({connection_string}, std::move(options));
+  }
+
+  std::string connection_string = server.get_connection_string();
+};
+
+/// The parameter is the default isolation level, or "pooler".
+class ConsumerLog : public ConsumerTest<LogBackend>,
+                    public ::testing::WithParamInterface<std::string> {
+ protected:
+  ConsumerLog() {
+    if (GetParam() == "pooler") {
+      backend_.connection_string = backend_.server.start_pooler();
+    } else {
+      EXPECT_TRUE(backend_.execute_sql(
+          ("ALTER ROLE test SET default_transaction_isolation = '" + GetParam() + "'").c_str()));
+    }
+  }
+
+  /// Delivers the tag 1, and returns while `apply` is blocked in its first call with the tag 2.
+  void block_second_apply(bool is_transaction_open) {
+    open_consumer({.apply = [=, this](sql::Transaction& transaction, Messages messages) {
+      require_success(insert_messages(transaction, messages));
+      if (messages.front()->tag() == 2 && ++call_count_ == 1) {
+        if (is_transaction_open) {
+          require_value(transaction.run_statements());
+        }
+        is_blocked_ = true;
+        wait_until([this] { return !is_blocked_; });
+      }
+      return Status();
+    }});
+    send_message(connection_, 1);
+    expect_delivered(sender_, 1);
+    send_message(connection_, 2);
+    wait_until([this] { return is_blocked_.load(); });
+  }
+
+  /// Ends the ownership from another store object. The sender then attaches again.
+  void take_connection() const {
+    const auto store = require_value(postgres::open_receipt_store({backend_.connection_string}));
+    EXPECT_EQ(require_value(purge_receipts(*store, kSenderName)), 1U);
+  }
+
+  std::string list_tags() {
+    return query_value("SELECT string_agg(tag::text, ' ' ORDER BY row_index) FROM ledger");
+  }
+  std::string list_logs() {
+    return query_value(R"(SELECT string_agg(DISTINCT encode(key, 'hex'), ' ') FROM pullwire_rows
+                          WHERE substr(key, 1, 2) = '\xff6c')");
+  }
+
+  std::atomic<int> call_count_ = 0;
+};
+
+TEST_P(ConsumerLog, ATakeoverFencesAnApplyThatHasSentNothing) {
+  block_second_apply(false);
+  take_connection();
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(call_count_, 2);
+  EXPECT_EQ(list_tags(), "1 2");
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_P(ConsumerLog, ARecallForAnotherMessageRepeatsTheApplyWithoutAFailure) {
+  block_second_apply(false);
+  const SendOptions expired{.tag = 3, .expires_at = std::chrono::system_clock::now() - 1s};
+  require_value(connection_.send(make_payload(3, 100), expired));
+  EXPECT_EQ(collect_completions(sender_, 1).front().outcome(), Outcome::not_delivered);
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(call_count_, 2);
+  EXPECT_EQ(list_tags(), "1 2");
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_P(ConsumerLog, ATakeoverEndsAWorkerThatIsFrozenInItsTransaction) {
+  block_second_apply(true);
+  take_connection();
+  EXPECT_EQ(query_value("SELECT count(*) FROM pg_locks WHERE relation = 'ledger'::regclass"), "0");
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(list_tags(), "1 2");
+}
+
+TEST_P(ConsumerLog, ALostConnectionReplacesTheLogAndCloseLeavesNone) {
+  block_second_apply(true);
+  const std::string first_log = list_logs();
+  query_value(R"(SELECT pg_terminate_backend(pid, 60000) FROM pg_locks
+                 WHERE relation = 'ledger'::regclass)");
+  is_blocked_ = false;
+  expect_delivered(sender_, 1);
+  wait_until([&] { return list_logs().size() == first_log.size() && list_logs() != first_log; });
+  ASSERT_THAT(consumer_->close(kTestTimeout), IsOk());
+  EXPECT_EQ(list_logs(), "");
+  EXPECT_EQ(list_tags(), "1 2");
+}
+
+INSTANTIATE_TEST_SUITE_P(Sessions, ConsumerLog,
+                         ::testing::Values("read committed", "repeatable read", "serializable",
+                                           "pooler"),
+                         [](const auto& test) {
+                           return test.param.substr(0, test.param.find(' '));
+                         });
+
+}  // namespace
+}  // namespace pullwire
