@@ -41,3 +41,6 @@ The pool had one connection for each concurrent caller: up to four for each I/O 
 kind of transaction. One common limit was rejected, because writes that wait for a paused owner's locks could then take the connection of the
 takeover that ends that owner. libpq gives no error code for a refused login, so every refusal counts as a limit of the server while the pool has
 another connection. A refused worker makes the pool close all but one.
+
+A limit at the client is not one at the server. Without its synchronous replica, each commit timed out and left its server process waiting: four timeouts left four
+sessions. A new connection now terminates those of its predecessors. `PQcancel` was rejected, because it blocks for as long as the server is frozen.

@@ -159,7 +159,22 @@ Result<VerifiedConnection> ConnectionPool::adopt_connection(
   }
   verified.process_id = std::get<std::int64_t>(rows->at(0).at(0));
   activity_.mark_idle(verified.process_id);
-  return verified;
+  const Status terminated = terminate_abandoned_commits(*verified.connection);
+  return terminated ? Result(std::move(verified)) : terminated.error();
+}
+
+Status ConnectionPool::terminate_abandoned_commits(Connection& connection) const {
+  const Dialect& dialect = database_.dialect;
+  const std::string ids = activity_.format_abandoned_ids();
+  if (dialect.terminate_replica_waits == nullptr || ids == "{}") {
+    return {};
+  }
+  // A pooler may have given such a process to another client, whose commit is more recent.
+  const auto min_wait_ms = database_.statement_timeout / 2 / std::chrono::milliseconds(1);
+  const std::vector<Statement> statements{{dialect.assume_login_role},
+                                          {dialect.terminate_replica_waits, {ids, min_wait_ms}}};
+  const auto rows = connection.run_statements(statements, {});
+  return rows ? Status() : rows.error();
 }
 
 bool ConnectionPool::check_idle_connection(VerifiedConnection& verified) const {

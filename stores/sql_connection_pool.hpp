@@ -74,6 +74,9 @@ class ConnectionPool {
   using Clock = std::chrono::steady_clock;
 
   Result<VerifiedConnection> adopt_connection(std::unique_ptr<Connection> connection);
+  /// A commit that waits for a replica notices neither `statement_timeout` nor its closed socket.
+  /// Without this, each timeout would add a session at the server.
+  Status terminate_abandoned_commits(Connection& connection) const;
   Status verify_connection(VerifiedConnection& verified) const;
   /// Returns whether an idle connection can still be used.
   bool check_idle_connection(VerifiedConnection& verified) const;

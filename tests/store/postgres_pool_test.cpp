@@ -63,6 +63,22 @@ TEST_F(PostgresPool, AnIdleConnectionThatTheServerClosedIsReplacedWithoutAnError
   EXPECT_THAT(connection.check_ownership(*store_), IsOk());
 }
 
+// The server notices neither statement_timeout nor a closed socket during that wait.
+TEST_F(PostgresPool, CommitsThatTimeOutWithoutTheirReplicaLeaveNoSessionsBehind) {
+  store_ = require_value(postgres::open_receipt_store(
+      {.connection_string = backend_.server.get_connection_string(), .statement_timeout = 1s}));
+  ASSERT_TRUE(backend_.execute_sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'"));
+  backend_.query_value("SELECT pg_reload_conf()");
+  wait_until([&] { return backend_.query_value("SHOW synchronous_standby_names") == "absent"; });
+  // The checkpointer applies the setting, which it does before its next checkpoint.
+  ASSERT_TRUE(backend_.execute_sql("CHECKPOINT"));
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_THAT(TestConnection(fmt::format("gateway-{}", index)).try_attach(*store_),
+                fails_with(ErrorCode::storage, "timeout"));
+  }
+  EXPECT_LE(std::stoi(backend_.query_value(kCountSessions)), 2);
+}
+
 using PostgresConsumerPool = ConsumerTest<PostgresBackend>;
 
 TEST_F(PostgresConsumerPool, AWorkerGetsAConnectionAlthoughTheStoreHadAllOfThem) {
