@@ -459,7 +459,7 @@ std::vector<Completion> SenderRuntime::wait_for_completions(
   const Instant deadline = make_deadline(timeout);
   Lock lock(mutex_);
   while (!has_output() && read_clock() < deadline) {
-    if (is_application_polling_ || is_io_thread_busy_ || !poller_.supports_application_wait()) {
+    if (is_durable_ || !can_take_over_io()) {
       output_condition_.wait_until(lock, deadline);
     } else {
       run_io_once(lock, deadline);

@@ -37,38 +37,38 @@ SenderPoller::ReadySet to_ready_set(const EventArray& events, int count) {
 
 Result<SenderPoller> SenderPoller::open() {
   SenderPoller poller;
-  poller.application_epoll_ =
+  poller.consumer_epoll_ =
       UniqueDescriptor::open_private([] { return epoll_create1(EPOLL_CLOEXEC); });
   poller.thread_epoll_ =
       UniqueDescriptor::open_private([] { return epoll_create1(EPOLL_CLOEXEC); });
   poller.timer_ =
       UniqueDescriptor::open_private([] { return timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC); });
   auto wake_descriptor = open_event_descriptor();
-  if (!poller.application_epoll_ || !poller.thread_epoll_ || !poller.timer_ || !wake_descriptor) {
+  if (!poller.consumer_epoll_ || !poller.thread_epoll_ || !poller.timer_ || !wake_descriptor) {
     return make_errno_error("create the sender's event descriptors");
   }
   poller.wake_descriptor_ = std::move(*wake_descriptor);
   Status status =
-      add_descriptor(poller.application_epoll_, poller.wake_descriptor_.get(), EPOLLET, kWakeIndex);
+      add_descriptor(poller.consumer_epoll_, poller.wake_descriptor_.get(), EPOLLET, kWakeIndex);
   if (status) {
     status = poller.add_socket(poller.timer_.get(), kTimerIndex);
   }
   if (!status) {
     return status.error();
   }
-  poller.supports_application_wait_ = poller.wait_on_application_thread(0s).none();
+  poller.supports_consumer_wait_ = poller.wait_on_consumer_thread(read_clock()).none();
   return poller;
 }
 
 Status SenderPoller::add_socket(int descriptor, std::uint32_t uplink_index, bool is_stream) {
   // An exclusive event goes to the first epoll instance, in this order, that has a waiter.
   const std::uint32_t flags = EPOLLEXCLUSIVE | (is_stream ? EPOLLOUT | EPOLLET : 0U);
-  const Status status = add_descriptor(application_epoll_, descriptor, flags, uplink_index);
+  const Status status = add_descriptor(consumer_epoll_, descriptor, flags, uplink_index);
   return status ? add_descriptor(thread_epoll_, descriptor, flags, uplink_index) : status;
 }
 
 void SenderPoller::remove_socket(int descriptor) {
-  epoll_ctl(application_epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  epoll_ctl(consumer_epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   epoll_ctl(thread_epoll_.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
@@ -86,11 +86,11 @@ SenderPoller::ReadySet SenderPoller::wait_on_io_thread(bool may_block) const {
       events, epoll_wait(thread_epoll_.get(), events.data(), events.size(), may_block ? -1 : 0));
 }
 
-SenderPoller::ReadySet SenderPoller::wait_on_application_thread(Duration timeout) const {
+SenderPoller::ReadySet SenderPoller::wait_on_consumer_thread(Instant deadline) const {
   EventArray events{};
-  const timespec limit = to_timespec(timeout);
-  return to_ready_set(events, epoll_pwait2(application_epoll_.get(), events.data(), events.size(),
-                                           &limit, nullptr));
+  const timespec limit = to_timespec(deadline - read_clock());
+  return to_ready_set(events, epoll_pwait2(consumer_epoll_.get(), events.data(), events.size(),
+                                           deadline == kNever ? nullptr : &limit, nullptr));
 }
 
 }  // namespace pullwire

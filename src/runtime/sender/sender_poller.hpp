@@ -8,11 +8,11 @@
 
 namespace pullwire {
 
-/// The uplinks' sockets and one timer. Their events go to an application thread while one waits
-/// here, and otherwise to the I/O thread, so an outcome costs one wake-up instead of two.
+/// The uplinks' sockets and one timer. Their events go to the thread that consumes the outcomes
+/// while it waits here, and otherwise to the I/O thread, which saves a wake-up for each outcome.
 /// Any thread can move the timer without waking either. See journal/sender-wake-ups.md.
 ///
-/// The waits and `wake_application` may overlap other calls; the rest is not thread-safe.
+/// The waits and `wake_consumer` may overlap other calls; the rest is not thread-safe.
 class SenderPoller {
  public:
   /// Bit `index` is set if that uplink's socket is readable. The last bit is the timer's.
@@ -31,20 +31,20 @@ class SenderPoller {
   Instant get_timer() const { return deadline_; }
 
   ReadySet wait_on_io_thread(bool may_block) const;
-  /// Whether the kernel has the system call that `wait_on_application_thread` needs.
-  bool supports_application_wait() const { return supports_application_wait_; }
+  /// Whether the kernel has the system call that `wait_on_consumer_thread` needs.
+  bool supports_consumer_wait() const { return supports_consumer_wait_; }
   /// The I/O thread is not told of the returned events, so the caller must handle all of them.
-  ReadySet wait_on_application_thread(Duration timeout) const;
-  /// Ends the current or the next `wait_on_application_thread`.
-  void wake_application() const { set_event_descriptor(wake_descriptor_); }
+  ReadySet wait_on_consumer_thread(Instant deadline) const;
+  /// Ends the current or the next `wait_on_consumer_thread`.
+  void wake_consumer() const { set_event_descriptor(wake_descriptor_); }
 
  private:
-  UniqueDescriptor application_epoll_;
+  UniqueDescriptor consumer_epoll_;
   UniqueDescriptor thread_epoll_;
   UniqueDescriptor timer_;
   UniqueDescriptor wake_descriptor_;
   Instant deadline_ = kNever;
-  bool supports_application_wait_ = false;
+  bool supports_consumer_wait_ = false;
 };
 
 }  // namespace pullwire

@@ -188,11 +188,11 @@ void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
     return;
   }
   poller_.set_timer(poll_time_);
-  is_application_polling_ = is_application_asleep_ = true;
-  lock.unlock();
-  const SenderPoller::ReadySet ready = poller_.wait_on_application_thread(deadline - read_clock());
+  is_consumer_polling_ = is_consumer_asleep_ = true;
+  notify_application(lock);
+  const SenderPoller::ReadySet ready = poller_.wait_on_consumer_thread(deadline);
   lock.lock();
-  is_application_polling_ = is_application_asleep_ = false;
+  is_consumer_polling_ = is_consumer_asleep_ = false;
   if (state_ >= State::closed) {
     // This thread may have taken the timer event that was to end the I/O thread.
     poller_.set_timer(read_clock());
@@ -279,24 +279,29 @@ void SenderRuntime::publish_event(Event event) {
   events_.push_event(std::move(event));
 }
 
-void SenderRuntime::finish_update(Lock& lock) {
+void SenderRuntime::process_input() {
   if (state_ < State::closed && !has_new_connection_ && !is_io_thread_busy_) {
     poll_core();
     advance_timer();
   } else {
     collect_output(read_clock());
   }
+}
+
+void SenderRuntime::finish_update(Lock& lock) {
+  process_input();
   notify_application(lock);
 }
 
 void SenderRuntime::notify_application(Lock& lock) {
   signal_.set_level(!completions_.empty() || !events_.empty());
   const bool ends_wait = has_output();
-  const bool ends_poll = ends_wait && std::exchange(is_application_asleep_, false);
+  const bool has_consumer_work = is_durable_ ? is_request_out_ || state_ >= State::closed : ends_wait;
+  const bool ends_poll = has_consumer_work && std::exchange(is_consumer_asleep_, false);
   const bool has_progress = std::exchange(has_progress_, false);
   lock.unlock();
   if (ends_poll) {
-    poller_.wake_application();
+    poller_.wake_consumer();
   }
   if (ends_wait) {
     output_condition_.notify_all();
@@ -317,8 +322,12 @@ void SenderRuntime::execute_outbox_request(const OutboxRequest& request) {
   core_.handle_outbox_response(read_clock(), response);
   is_request_out_ = false;
   has_progress_ = true;
+  process_input();
+  while (!is_request_out_ && state_ < State::closed && can_take_over_io()) {
+    run_io_once(lock, kNever);
+  }
   const bool has_closed = has_closed_;
-  finish_update(lock);
+  notify_application(lock);
   if (has_closed) {
     release_finished_outbox();
   }
@@ -441,9 +450,9 @@ void SenderRuntime::shut_down() {
   static_cast<void>(close(Duration::zero()));
   Lock lock(mutex_);
   // After a failure the outcomes come again at the next start, which is safe.
-  progress_condition_.wait(lock, [this] { return !is_request_out_; });
+  progress_condition_.wait_until(lock, kNever, [this] { return !is_request_out_; });
   commit_remaining_records(lock);
-  progress_condition_.wait(lock, [this] { return !is_request_out_; });
+  progress_condition_.wait_until(lock, kNever, [this] { return !is_request_out_; });
   state_ = State::shut_down;
   lock.unlock();
   outbox_worker_.stop();

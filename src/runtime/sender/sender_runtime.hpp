@@ -1,7 +1,6 @@
 // The threads and sockets around a SenderCore.
 #pragma once
 
-#include <condition_variable>
 #include <mutex>
 
 #include "base/process_bound.hpp"
@@ -11,6 +10,7 @@
 #include "runtime/audit_log.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/os/fair_mutex.hpp"
+#include "runtime/os/futex_condition.hpp"
 #include "runtime/os/level_signal.hpp"
 #include "runtime/os/worker.hpp"
 #include "runtime/sender/name_resolver.hpp"
@@ -117,7 +117,13 @@ class SenderRuntime : public ProcessBound {
 
   Status start_threads();
   void run_loop();
-  /// Does the I/O thread's work on the calling thread until the first input or `deadline`.
+  /// Returns whether the calling thread can use `run_io_once`.
+  bool can_take_over_io() const {
+    return !is_consumer_polling_ && !is_io_thread_busy_ && poller_.supports_consumer_wait();
+  }
+  /// Calls `notify_application`, and does the I/O thread's work on the calling thread until the
+  /// first input or `deadline`. The caller is the thread that an outcome goes to next: the outbox's
+  /// if there is one, and otherwise the application's.
   void run_io_once(Lock& lock, Instant deadline);
   void read_sockets(SenderPoller::ReadySet ready);
   /// Transmits and collects the core's output, and sets `poll_time_`.
@@ -130,7 +136,9 @@ class SenderRuntime : public ProcessBound {
   }
   void collect_output(Instant now);
   void publish_event(Event event);
-  /// Follows every input to the core: polls it, sets the timer and releases `lock`.
+  /// Follows every input to the core: polls it and sets the timer.
+  void process_input();
+  /// Calls `process_input` and `notify_application`.
   void finish_update(Lock& lock);
   /// Releases `lock` and wakes the application threads whose wait may be over.
   void notify_application(Lock& lock);
@@ -174,6 +182,7 @@ class SenderRuntime : public ProcessBound {
   /// Unlocks the directory of a closed sender that has nothing more to write. Takes the lock.
   void release_finished_outbox();
   void destroy_outbox();
+  /// Runs on the outbox's thread, which afterwards reads the sockets until the next request.
   void execute_outbox_request(const OutboxRequest& request);
   /// Requires a closed core. Starts to commit what is due, until the first failure.
   void commit_remaining_records(Lock& lock);
@@ -211,9 +220,9 @@ class SenderRuntime : public ProcessBound {
   SenderPoller::ReadySet unread_sockets_;
   /// The I/O thread polls the core again at once, so other threads leave the transmission to it.
   bool is_io_thread_busy_ = false;
-  /// An application thread is inside `run_io_once`; and nobody has woken it yet.
-  bool is_application_polling_ = false;
-  bool is_application_asleep_ = false;
+  /// A thread is inside `run_io_once`; and nobody has woken it yet.
+  bool is_consumer_polling_ = false;
+  bool is_consumer_asleep_ = false;
   /// The earliest deadline of any `close` call.
   Instant drain_deadline_ = kNever;
   /// A connection was added, and `poll_core` has not started its handshake yet.
@@ -233,9 +242,9 @@ class SenderRuntime : public ProcessBound {
   EventQueue events_;
   LevelSignal signal_;
   /// Signals completions, events and `close`.
-  std::condition_variable_any output_condition_;
+  FutexCondition output_condition_;
   /// Signals what `send`, `flush` and `close` wait for, after `has_progress_` was set.
-  std::condition_variable_any progress_condition_;
+  FutexCondition progress_condition_;
   bool has_progress_ = false;
 
   std::mutex close_mutex_;
