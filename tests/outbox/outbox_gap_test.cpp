@@ -326,7 +326,7 @@ TEST_F(OutboxGapTest, AnOutboxWithoutAReserveDrainsOnAFullDisk) {
     require_success(
         outbox.store->commit_records(Records{{name_, StoredOutcome{entry.id.sequence}}}));
   }
-  EXPECT_EQ(outbox.store->get_usage()[name_], 0U);
+  EXPECT_EQ(outbox.store->get_usage(name_), 0U);
 }
 
 TEST(SparseOutboxTest, OpeningAllocatesTheHolesOfARestoredJournal) {

@@ -19,7 +19,7 @@ struct OutboxRequest {
 struct OutboxResponse {
   Status status;
   OutboxReadResult read_result;
-  /// After a commit that succeeded.
+  /// After a commit that succeeded, for the names of its records.
   OutboxUsage usage;
   /// After a commit that failed: whether a crash may leave it on the disk.
   bool may_be_stored = false;
@@ -38,8 +38,12 @@ inline OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& r
                   : OutboxResponse{result.error()};
   }
   OutboxResponse response{.status = store.commit_records(request.records),
-                          .usage = store.get_usage(),
                           .may_be_stored = store.may_hold_failed_commit()};
+  for (const OutboxRecord& record : request.records) {
+    if (const auto [entry, is_new] = response.usage.try_emplace(record.connection_name); is_new) {
+      entry->second = store.get_usage(record.connection_name);
+    }
+  }
   for (const std::string& name : request.measured_names) {
     response.backlogs[name] = store.measure_backlog(name);
   }

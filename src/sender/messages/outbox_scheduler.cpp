@@ -21,7 +21,7 @@ OutboxScheduler::OutboxScheduler(SenderContext& context, RecoveredOutbox recover
       recovered_names_.push_back(name);
     }
   }
-  set_usage(std::move(recovered.usage));
+  update_usage(recovered.usage);
   if (has_damage_report_) {
     context.events.push_back(
         {.kind = EventKind::storage_damaged,
@@ -42,7 +42,9 @@ void OutboxScheduler::add_ledger(MessageLedger& ledger) {
   for (const MessageLedger* other : ledgers_) {
     space.total_share += other->get_outbox_share();
   }
-  ledger.set_outbox_usage(usage_[ledger.get_name()]);
+  NameUsage& usage = usage_[ledger.get_name()];
+  usage.ledger = &ledger;
+  ledger.set_outbox_usage(usage.charge);
 }
 
 void OutboxScheduler::add_report_only_ledger(MessageLedger& ledger) {
@@ -56,14 +58,13 @@ void OutboxScheduler::remove_report_only_ledger(const MessageLedger& ledger) {
   report_only_ledgers_.erase(ledger.get_name());
 }
 
-void OutboxScheduler::set_usage(OutboxUsage usage) {
-  usage_ = std::move(usage);
-  context_.outbox_space.usage = 0;
-  for (const auto& [name, connection_usage] : usage_) {
-    context_.outbox_space.usage += connection_usage;
-  }
-  for (MessageLedger* ledger : ledgers_) {
-    ledger->set_outbox_usage(usage_[ledger->get_name()]);
+void OutboxScheduler::update_usage(const OutboxUsage& usage) {
+  for (const auto& [name, charge] : usage) {
+    NameUsage& entry = usage_[name];
+    context_.outbox_space.usage += charge - std::exchange(entry.charge, charge);
+    if (entry.ledger != nullptr) {
+      entry.ledger->set_outbox_usage(charge);
+    }
   }
 }
 
@@ -155,7 +156,7 @@ void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response)
         --unsynced_removal_count_;
       }
     }
-    set_usage(response.usage);
+    update_usage(response.usage);
     for (const auto& [name, backlog] : response.backlogs) {
       if (const auto entry = unconnected_.find(name); entry != unconnected_.end()) {
         entry->second.backlog = backlog;

@@ -55,18 +55,25 @@ class OutboxScheduler {
   std::vector<Withdrawal> list_withdrawals() const;
 
  private:
+  struct NameUsage {
+    std::uint64_t charge = 0;
+    /// Null while the name is not connected.
+    MessageLedger* ledger = nullptr;
+  };
+
   void store_clock(Instant now);
   bool prepare_read(Instant now);
   void handle_commit(Instant now, const OutboxResponse& response);
   void handle_read(Instant now, const OutboxRead& read, const OutboxResponse& response);
-  void set_usage(OutboxUsage usage);
+  /// The names that `usage` lacks keep their values.
+  void update_usage(const OutboxUsage& usage);
 
   SenderContext& context_;
   std::vector<MessageLedger*> ledgers_;
   std::map<std::string, MessageLedger*> report_only_ledgers_;
   std::map<std::string, RecoveredConnection> unconnected_;
   std::vector<std::string> recovered_names_;
-  OutboxUsage usage_;
+  std::map<std::string, NameUsage> usage_;
   OutboxRequest request_;
   /// When the request that is out was taken.
   std::optional<Instant> request_time_;

@@ -200,6 +200,10 @@ Status Log::upgrade_format(const FrameBody& state) {
 }
 
 Status Log::reserve_space(std::uint64_t size) {
+  reserved_size_ = size;
+  if (size <= allocated_size_) {
+    return {};
+  }
   // Allocation would hide a truncation.
   Status status = check_active_size();
   if (status && may_have_holes_) {
@@ -208,8 +212,13 @@ Status Log::reserve_space(std::uint64_t size) {
   if (status && !needs_checkpoint_) {
     status = allocate_file(get_active_file(), size);
   }
-  reserved_size_ = size;
-  return status ? allocate_file(get_spare_file(), size) : status;
+  if (status = status ? allocate_file(get_spare_file(), size) : status; !status) {
+    return status;
+  }
+  const Result<std::uint64_t> active_size = get_active_file().get_size();
+  const Result<std::uint64_t> spare_size = get_spare_file().get_size();
+  allocated_size_ = active_size && spare_size ? std::min(*active_size, *spare_size) : 0;
+  return {};
 }
 
 Status Log::allocate_holes() {
@@ -226,12 +235,16 @@ Status Log::allocate_holes() {
   return {};
 }
 
-Result<bool> Log::is_cut_short() const {
+Result<bool> Log::is_cut_short() {
   const Result<std::uint64_t> size = get_active_file().get_size();
   if (!size) {
     return size.error();
   }
-  return *size < last_header_.get_end_offset() || is_overwritten();
+  const bool is_short = *size < last_header_.get_end_offset() || is_overwritten();
+  if (is_short || *size < allocated_size_) {
+    allocated_size_ = 0;
+  }
+  return is_short;
 }
 
 Status Log::check_active_size() {
@@ -244,7 +257,8 @@ Status Log::check_active_size() {
 }
 
 Status Log::allocate_commit(std::span<const ByteSpan> body) {
-  return allocate_file(get_active_file(), last_header_.get_next_offset() + get_frame_size(body));
+  const std::uint64_t end = last_header_.get_next_offset() + get_frame_size(body);
+  return end <= allocated_size_ ? Status() : allocate_file(get_active_file(), end);
 }
 
 Status Log::prepare_checkpoint(std::span<const ByteSpan> body) {
@@ -289,6 +303,7 @@ Status Log::write_checkpoint(std::span<const ByteSpan> body) {
   last_header_ = header;
   checkpoint_size_ = header.get_frame_size();
   active_index_ = 1 - active_index_;
+  allocated_size_ = 0;
   // The commit is durable whether or not these succeed: the higher generation wins.
   FrameHeader retirement = make_header(FrameKind::retirement, 0);
   std::ignore = write_frame(get_spare_file(), retirement, {});

@@ -35,7 +35,7 @@ class Log {
   /// Returns whether the last `commit_changes` got as far as writing.
   bool has_written_changes() const { return has_written_changes_; }
   /// Returns whether the active file has lost durable frames. The next commit writes them again.
-  Result<bool> is_cut_short() const;
+  Result<bool> is_cut_short();
 
   /// Allocates both files to `size`. From then on a commit needs no free space while the state, the
   /// changes and two more blocks fit into `size`.
@@ -85,6 +85,8 @@ class Log {
   FrameHeader last_header_;
   LogDescription description_;
   std::uint64_t reserved_size_ = 0;
+  /// Both files had this size at the latest `reserve_space`. 0 after a truncation.
+  std::uint64_t allocated_size_ = 0;
   /// Empty if the latest seal could not be written.
   std::optional<std::uint64_t> seal_offset_;
   /// The active file is damaged, or a checkpoint that failed may be on the disk all the same and

@@ -53,6 +53,7 @@ void FrameBody::write_payload(ByteSpan payload) {
 }
 
 void FrameBody::append_pieces(std::vector<ByteSpan>& pieces) const {
+  pieces.reserve(pieces.size() + 2 * payloads_.size() + 1);
   std::size_t offset = 0;
   for (const PayloadReference& reference : payloads_) {
     pieces.push_back(ByteSpan(bytes_).subspan(offset, reference.offset - offset));

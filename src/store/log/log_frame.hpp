@@ -70,6 +70,8 @@ static_assert(sizeof(FrameHeader) == 56);
 /// Accumulates a frame's body without copying payloads.
 class FrameBody {
  public:
+  FrameBody() { bytes_.reserve(kInitialCapacity); }
+
   template <typename T>
   void write_fixed(const T& value) {
     copy_bytes(std::as_bytes(std::span(&value, 1)));
@@ -87,6 +89,9 @@ class FrameBody {
   void append_pieces(std::vector<ByteSpan>& pieces) const;
 
  private:
+  /// Holds the records of a typical commit.
+  static constexpr std::size_t kInitialCapacity = 1000;
+
   struct PayloadReference {
     /// The payload follows this many of `bytes_`.
     std::size_t offset;

@@ -13,6 +13,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <climits>
+#include <optional>
 #include <system_error>
 #include <vector>
 
@@ -87,9 +88,10 @@ bool has_own_extents(int descriptor, std::uint64_t size) {
 class PosixFile final : public File, Handle {
  public:
   /// `durable_descriptor` is the same file opened with O_DSYNC, or none if it is only read.
+  /// `is_direct` is whether that descriptor also has O_DIRECT.
   PosixFile(UniqueDescriptor descriptor, UniqueDescriptor durable_descriptor,
-            const std::filesystem::path& path)
-      : Handle(std::move(descriptor), path), durable_handle_(std::move(durable_descriptor), path) {}
+            bool is_direct, const std::filesystem::path& path)
+      : Handle(std::move(descriptor), path), durable_handle_(std::move(durable_descriptor), path), is_direct_(is_direct) {}
 
   Result<std::uint64_t> get_size() override {
     struct stat attributes {};
@@ -138,13 +140,17 @@ class PosixFile final : public File, Handle {
       const Status status = write_bytes(offset, pieces);
       return status ? sync_data() : status;
     }
+    if (!is_direct_ && pieces.size() <= IOV_MAX) {
+      return write_pieces(durable_handle_.get_descriptor(), offset, pieces);
+    }
     std::size_t capacity = size + kFileBlockSize;
     const auto storage = std::make_unique_for_overwrite<std::byte[]>(capacity);
     void* start = storage.get();
     auto* cursor = static_cast<std::byte*>(std::align(kFileBlockSize, size, start, capacity));
     const std::array aligned_copy{ByteSpan(cursor, size)};
     for (const ByteSpan piece : pieces) {
-      cursor = std::ranges::copy(piece, cursor).out;
+      // GCC compiles `std::ranges::copy` of a span to a loop over bytes.
+      cursor = std::copy_n(piece.data(), piece.size(), cursor);
     }
     return write_pieces(durable_handle_.get_descriptor(), offset, aligned_copy);
   }
@@ -170,12 +176,18 @@ class PosixFile final : public File, Handle {
   }
 
   Status check_path() override {
-    struct stat opened {};
     struct stat named {};
-    if (::fstat(get_descriptor(), &opened) < 0 || ::stat(get_path().c_str(), &named) < 0) {
+    if (::stat(get_path().c_str(), &named) < 0) {
       return describe_errno("find", get_path());
     }
-    if (opened.st_dev != named.st_dev || opened.st_ino != named.st_ino) {
+    if (!opened_id_) {
+      struct stat opened {};
+      if (::fstat(get_descriptor(), &opened) < 0) {
+        return describe_errno("find", get_path());
+      }
+      opened_id_.emplace(opened.st_dev, opened.st_ino);
+    }
+    if (opened_id_ != std::pair(named.st_dev, named.st_ino)) {
       return Error{ErrorCode::storage,
                    fmt::format("{} was replaced while it was open", get_path().string())};
     }
@@ -238,6 +250,9 @@ class PosixFile final : public File, Handle {
   }
 
   Handle durable_handle_;
+  bool is_direct_;
+  /// The device and the inode of the descriptor, after the first `check_path`.
+  std::optional<std::pair<dev_t, ino_t>> opened_id_;
 };
 
 class PosixDirectory final : public Directory, Handle {
@@ -302,16 +317,17 @@ class PosixDirectory final : public Directory, Handle {
       return describe_errno("open", path);
     }
     UniqueDescriptor durable_descriptor;
+    bool is_direct = false;
     if (access_ == DirectoryAccess::exclusive) {
-      const int direct_flag = supports_direct_io(descriptor.get()) ? O_DIRECT : 0;
+      is_direct = supports_direct_io(descriptor.get());
       durable_descriptor =
-          open_descriptor(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | direct_flag);
+          open_descriptor(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | (is_direct ? O_DIRECT : 0));
       if (!durable_descriptor) {
         return describe_errno("open", path);
       }
     }
     return std::unique_ptr<File>(
-        std::make_unique<PosixFile>(std::move(descriptor), std::move(durable_descriptor), path));
+        std::make_unique<PosixFile>(std::move(descriptor), std::move(durable_descriptor), is_direct, path));
   }
 
   DirectoryAccess access_;

@@ -160,7 +160,7 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   bool may_hold_failed_commit() const override { return may_hold_failed_commit_; }
-  OutboxUsage get_usage() const override { return state_.get_usage(); }
+  std::uint64_t get_usage(const std::string& connection_name) const override { return state_.get_connection(connection_name).get_usage(); }
   StoredBacklog measure_backlog(const std::string& connection_name) override {
     return reader_.measure_backlog(connection_name);
   }
@@ -209,7 +209,7 @@ class DirectoryOutbox final : public OutboxStore {
                  fmt::format("{}. The outbox keeps its messages in log format {}. Its import needs "
                              "up to {} free bytes; free that space and open it again",
                              status.error().message, log_.get_version(),
-                             2 * get_required_size(reserve_size_))};
+                             2 * get_required_size(state_.estimate_encoded_size() + reserve_size_))};
   }
 
   void remove_read_error_files() {
@@ -321,10 +321,11 @@ class DirectoryOutbox final : public OutboxStore {
 
   Status commit_to_journal(std::span<const OutboxRecord> records, const Additions& additions) {
     const FrameBody changes = encode_changes(records, additions);
-    if (Status status = reserve_space_for(records, changes); !status) {
+    const std::uint64_t state_size = state_.estimate_encoded_size();
+    if (Status status = reserve_space_for(records, changes, state_size); !status) {
       return status;
     }
-    if (Status status = log_.commit_changes(changes, state_.estimate_encoded_size(),
+    if (Status status = log_.commit_changes(changes, state_size,
                                             std::bind_front(&DirectoryOutbox::write_state, this));
         !status) {
       may_hold_failed_commit_ = log_.has_written_changes();
@@ -363,15 +364,16 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   /// Messages leave room for outcomes, and outcomes for acknowledgements, which shrink the state.
-  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes) {
+  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes, std::uint64_t state_size) {
     std::vector<ByteSpan> pieces;
     changes.append_pieces(pieces);
+    const std::uint64_t size = get_required_size(state_size + count_bytes(pieces));
     if (std::ranges::any_of(records, holds_change<StoredMessage>)) {
-      return reserve_space(count_bytes(pieces) + reserve_size_);
+      return log_.reserve_space(size + reserve_size_);
     }
     const std::ptrdiff_t outcome_count =
         std::ranges::count_if(records, holds_change<StoredOutcome>);
-    const Status status = reserve_space(count_bytes(pieces) + reserve_size_ / 2);
+    const Status status = log_.reserve_space(size + reserve_size_ / 2);
     const bool is_exempt =
         std::ranges::none_of(records,
                              std::bind_front(&DirectoryOutbox::is_growing_outcome, this)) ||
@@ -382,13 +384,13 @@ class DirectoryOutbox final : public OutboxStore {
     return is_exempt ? Status() : status;
   }
 
-  /// Returns the size that each of the two files needs for a checkpoint and `extra_size` bytes.
-  std::uint64_t get_required_size(std::uint64_t extra_size) const {
-    return state_.estimate_encoded_size() + 2 * kLogBlockSize + extra_size;
+  /// Returns the size that each of the two files needs for a checkpoint of `body_size` bytes.
+  static std::uint64_t get_required_size(std::uint64_t body_size) {
+    return body_size + 2 * kLogBlockSize;
   }
 
   Status reserve_space(std::uint64_t extra_size) {
-    return log_.reserve_space(get_required_size(extra_size));
+    return log_.reserve_space(get_required_size(state_.estimate_encoded_size() + extra_size));
   }
 
   /// The next opening removes what fails here.

@@ -236,7 +236,8 @@ class OutboxStore {
   /// Returns whether the last commit, which failed, can still be recovered after a crash. The next
   /// successful commit, even one without records, ends that.
   virtual bool may_hold_failed_commit() const = 0;
-  virtual OutboxUsage get_usage() const = 0;
+  /// Only a commit with a record of the connection changes it.
+  virtual std::uint64_t get_usage(const std::string& connection_name) const = 0;
   /// Reads the headers of the first segment, and of those whose pending size the journal lacks. An
   /// unreadable one counts with its charge.
   virtual StoredBacklog measure_backlog(const std::string& connection_name) = 0;
