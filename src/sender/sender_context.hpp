@@ -9,6 +9,7 @@
 #include "base/storage_health.hpp"
 #include "sender/congestion/uplink_controller.hpp"
 #include "sender/messages/outbox_writer.hpp"
+#include "sender/poll_schedule.hpp"
 #include "sender/sender_config.hpp"
 #include "store/outbox/outbox_clock.hpp"
 
@@ -58,7 +59,10 @@ struct SenderContext {
   /// How late first handshakes and the polls of a FailoverDetector were answered, and how late the
   /// sender's own timers ran.
   PauseTracker reply_delays;
+  PollSchedule poll_schedule;
   OutboxWriter outbox;
+  /// False only if `MessageLedger::may_need_read` is false for every connection.
+  bool may_need_read = true;
   OutboxSpace outbox_space;
   StorageHealth storage_health;
   AuditSink* audit = nullptr;

@@ -51,9 +51,9 @@ class SenderCore {
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
   void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
                      const std::vector<Address>& addresses);
-  /// Returns, once, whether an attach at the connection's primary has failed. While the connection
-  /// is at a standby, no event reports that.
-  bool take_primary_failure_flag(std::uint32_t connection_index);
+  /// Returns, once, the index of each connection at whose primary an attach has failed. While the
+  /// connection is at a standby, no event reports that.
+  std::vector<std::uint32_t> take_primary_failures();
   /// Ends each session for which `verify` fails; its connections start a new handshake.
   void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
 
@@ -127,8 +127,14 @@ class SenderCore {
   /// Calls `visit` with each connection, also with the report-only ones.
   void visit_connections(const auto& visit);
   ReceiverEndpoint& find_or_create_endpoint(const ResolvedReceiver& receiver);
-  /// Returns when it should next be called.
+  std::size_t find_endpoint_index(const ReceiverEndpoint& endpoint) const;
+  /// Returns whether `endpoint` has had a change that any connection may depend on.
+  bool take_endpoint_change(ReceiverEndpoint& endpoint);
+  /// Visits the connections that are due, and the groups. Returns when those that the PollSchedule
+  /// lacks next need a call.
   Instant update_connections(Instant now);
+  /// Returns when it should next be called.
+  Instant update_groups(Instant now, bool is_full_poll);
 
   std::unique_ptr<SenderContext> context_;
   std::vector<std::unique_ptr<SenderConnection>> connections_;
@@ -141,6 +147,13 @@ class SenderCore {
   std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
+  /// Whether `update_connections` has left a connection that is not steady.
+  bool has_unsteady_connection_ = false;
+  /// Whether an endpoint has changed since `take_primary_failures`.
+  bool may_have_primary_failures_ = false;
+  /// Whether `take_events` has returned a rollback report since the next two steps last ran.
+  bool has_unseen_reports_ = false;
+  bool has_unacknowledged_reports_ = false;
   /// What the latest `poll_transmit` returned.
   Instant poll_deadline_ = kNever;
 };

@@ -223,11 +223,9 @@ void SenderRuntime::poll_core() {
     poll_time_ = now;
   }
   uplinks_.write_datagrams(now, output_);
-  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (core_.take_primary_failure_flag(index)) {
-      // Another address for the standby would end its working session.
-      resolver_.refresh_connection(index, false);
-    }
+  for (const std::uint32_t index : core_.take_primary_failures()) {
+    // Another address for the standby would end its working session.
+    resolver_.refresh_connection(index, false);
   }
   collect_output(now);
   payload_pool_.trim_cache(now);
@@ -296,7 +294,8 @@ void SenderRuntime::finish_update(Lock& lock) {
 void SenderRuntime::notify_application(Lock& lock) {
   signal_.set_level(!completions_.empty() || !events_.empty());
   const bool ends_wait = has_output();
-  const bool has_consumer_work = is_durable_ ? is_request_out_ || state_ >= State::closed : ends_wait;
+  const bool has_consumer_work =
+      is_durable_ ? is_request_out_ || state_ >= State::closed : ends_wait;
   const bool ends_poll = has_consumer_work && std::exchange(is_consumer_asleep_, false);
   const bool has_progress = std::exchange(has_progress_, false);
   lock.unlock();

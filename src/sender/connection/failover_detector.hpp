@@ -15,6 +15,7 @@ class FailoverDetector {
   /// called. Adds the lateness of an answer that ends a suspicion to `reply_delays`.
   Instant update_state(Instant now, const ReceiverEndpoint& endpoint,
                        const ReceiverEndpoint* alternative, PauseTracker& reply_delays);
+  bool is_trusted() const { return phase_ == Phase::trusted; }
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Returns when the current suspicion began.
   Instant get_start_time() const { return start_time_; }

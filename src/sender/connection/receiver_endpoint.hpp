@@ -50,6 +50,14 @@ class ReceiverEndpoint {
   /// Returns, once, whether an attachment has ended without a reply.
   bool take_failure_flag() { return std::exchange(has_failed_attach_, false); }
 
+  /// Returns whether a connection has asked for something that the next `poll_transmit` does.
+  bool has_request() const {
+    return has_change_ || close_packets_.get_byte_count() != 0 ||
+           (session_ && session_->has_request()) ||
+           std::ranges::any_of(attachments_,
+                               [](const Attachment* attachment) { return !attachment->reply; });
+  }
+
   /// Returns false if `datagram` is not a valid one of this receiver.
   bool handle_datagram(Instant now, const Datagram& datagram);
   Instant poll_transmit(Instant now, TransmitQueue& output);

@@ -19,6 +19,15 @@ class SenderConnection {
   MessageLedger& get_ledger() { return ledger_; }
   AttachHistory& get_history() { return history_; }
   ReceiverEndpoint& get_endpoint(std::size_t index) const { return *endpoints_.at(index); }
+  /// Returns the endpoint of the attachment, or of the next one.
+  ReceiverEndpoint& get_current_endpoint() const { return *endpoints_[receiver_index_]; }
+  /// Returns whether it transmits to a working receiver and has no reason to leave it.
+  /// `update_state` then neither depends on another endpoint nor changes one.
+  bool is_steady() const {
+    return is_transmitting() && (receiver_index_ == 0 || !has_primary_) &&
+           failover_detector_.is_trusted() &&
+           !get_current_endpoint().get_store_monitor().has_failed();
+  }
   bool is_diagnostic() const { return is_diagnostic_; }
   bool is_report_only() const { return is_report_only_; }
   /// False for the connection of a group's removed member.

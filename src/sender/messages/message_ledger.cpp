@@ -173,6 +173,7 @@ std::optional<std::uint32_t> MessageLedger::request_fingerprint(std::uint64_t se
   const bool is_in_outbox =
       backlog_.contains(sequence) ||
       (value == 0 && context_.is_durable && sequence < stored_sequence_ && is_ambiguous(sequence));
+  context_.may_need_read |= is_in_outbox;
   return is_in_outbox ? requested_fingerprints_[sequence] : value;
 }
 
@@ -215,6 +216,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   unstored_sizes_.push_back(size);
   if (context_.is_durable) {
     queue_.set_accepted_sequence(next_sequence_);
+    queue_.set_slow_sync_time(context_.outbox.get_slow_sync_time());
     if (sequence == streams_.back().first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, streams_.back()});
     }
@@ -237,6 +239,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
                    .fingerprint = {last_fingerprint_}});
   } else {
     backlog_.add_message(now, sequence);
+    context_.may_need_read = true;
   }
   if (!context_.is_durable) {
     handle_stored_sequence(now, nullptr);

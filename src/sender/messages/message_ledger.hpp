@@ -101,6 +101,11 @@ class MessageLedger {
   void finish_commit(Instant now);
   void set_outbox_usage(std::uint64_t usage) { budget_.set_outbox_usage(usage); }
   std::uint64_t get_outbox_share() const { return budget_.get_outbox_share(); }
+  /// Returns false if `plan_read` has nothing to do until the ledger sets
+  /// `SenderContext::may_need_read`.
+  bool may_need_read() const {
+    return !backlog_.empty() || queue_.has_unloaded_messages() || !requested_fingerprints_.empty();
+  }
   /// Returns the read of the requested fingerprints, or one that would refill the window, if any.
   std::optional<OutboxRead> plan_read();
   void handle_read(Instant now, const OutboxRead& read, const OutboxReadResult& result);

@@ -36,6 +36,7 @@ RecoveredConnection OutboxScheduler::take_recovered_connection(const std::string
 
 void OutboxScheduler::add_ledger(MessageLedger& ledger) {
   ledgers_.push_back(&ledger);
+  context_.may_need_read = true;
   OutboxSpace& space = context_.outbox_space;
   space.connection_count = ledgers_.size();
   space.total_share = 0;
@@ -78,6 +79,11 @@ void OutboxScheduler::store_clock(Instant now) {
 }
 
 bool OutboxScheduler::prepare_read(Instant now) {
+  context_.may_need_read =
+      context_.may_need_read && std::ranges::any_of(ledgers_, &MessageLedger::may_need_read);
+  if (!context_.may_need_read) {
+    return false;
+  }
   for (std::size_t offset = 1; offset <= ledgers_.size() && !context_.is_closed; ++offset) {
     const std::size_t index = (read_index_ + offset) % ledgers_.size();
     const auto retry = read_retry_times_.find(index);
@@ -138,20 +144,24 @@ void OutboxScheduler::handle_read(Instant now, const OutboxRead& read,
   read_retry_times_.erase(read_index_);
   read_failure_counts_[read_index_] = 0;
   if (!context_.is_closed) {
-    ledgers_[read_index_]->handle_read(now, read, response.read_result);
+    get_ledger(static_cast<std::uint32_t>(read_index_))
+        .handle_read(now, read, response.read_result);
   }
 }
 
 void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response) {
   if (response.status) {
-    for (const auto& [record, connection_index] : context_.outbox.finish_batch()) {
+    for (const auto& [record, connection_index] : context_.outbox.finish_batch(now)) {
       if (connection_index == OutboxWriter::kReportOnlyConnection) {
         if (const auto entry = report_only_ledgers_.find(record.connection_name);
             entry != report_only_ledgers_.end()) {
           entry->second->handle_committed_record(now, record);
         }
       } else if (connection_index != OutboxWriter::kNoConnection) {
-        ledgers_[connection_index]->handle_committed_record(now, record);
+        // An acknowledgement changes nothing in its connection.
+        if (!std::holds_alternative<StoredAcknowledgement>(record.change)) {
+          get_ledger(connection_index).handle_committed_record(now, record);
+        }
       } else if (std::holds_alternative<StoredCancellation>(record.change)) {
         --unsynced_removal_count_;
       }
@@ -167,6 +177,7 @@ void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response)
     }
   } else {
     context_.outbox.fail_batch(now, response.may_be_stored);
+    context_.poll_schedule.request_full_poll();
   }
   for (MessageLedger* ledger : ledgers_) {
     ledger->finish_commit(now);

@@ -18,8 +18,11 @@ class OutboxScheduler {
   void add_report_only_ledger(MessageLedger& ledger);
   /// Keeps the ledger's state for `take_recovered_connection`.
   void remove_report_only_ledger(const MessageLedger& ledger);
+  /// The next poll visits the connection, in case the caller changes the ledger.
   MessageLedger& get_ledger(std::uint32_t connection_index) {
-    return *ledgers_.at(connection_index);
+    MessageLedger& ledger = *ledgers_.at(connection_index);
+    context_.poll_schedule.mark_connection(connection_index);
+    return ledger;
   }
 
   /// Returns null if no request is due or one is still out. It is valid until `handle_response`.

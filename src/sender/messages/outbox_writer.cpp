@@ -10,6 +10,10 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kAcknowledgementDelay = 200ms;
+/// After a shorter sync, the request for credit shares the message's first packet.
+constexpr Duration kMinSlowSyncTime = 2ms;
+/// Limits the effect of one stall on the smoothed duration.
+constexpr Duration kMaxSyncTimeSample = 100ms;
 
 const StoredMessage* find_message(const OutboxRecord& record) {
   return std::get_if<StoredMessage>(&record.change);
@@ -89,6 +93,7 @@ Instant OutboxWriter::get_due_time() const {
 }
 
 std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
+  batch_time_ = now;
   for (Queue& queue : queues_) {
     const bool may_draw = (is_closed_ || now >= queue.retry_time) &&
                           (&queue == &queues_[other_queue] || queues_[other_queue].entries.empty());
@@ -108,7 +113,8 @@ std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
   return batch_;
 }
 
-std::vector<OutboxWriter::Entry> OutboxWriter::finish_batch() {
+std::vector<OutboxWriter::Entry> OutboxWriter::finish_batch(Instant now) {
+  sync_time_ += (std::min(now - batch_time_, kMaxSyncTimeSample) - sync_time_) / 8;
   for (Queue& queue : queues_) {
     if (queue.batch_count != 0) {
       queue.has_failed &= queue.was_truncated;
@@ -150,6 +156,10 @@ void OutboxWriter::fail_batch(Instant now, bool may_be_stored) {
       batch_indexes_.pop_back();
     }
   }
+}
+
+std::optional<Duration> OutboxWriter::get_slow_sync_time() const {
+  return sync_time_ >= kMinSlowSyncTime ? std::optional(sync_time_) : std::nullopt;
 }
 
 bool OutboxWriter::has_failed() const {

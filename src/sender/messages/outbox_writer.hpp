@@ -42,9 +42,13 @@ class OutboxWriter {
   /// Requires that a batch is due and none is out. The result is valid until the batch has ended.
   std::span<const OutboxRecord> take_batch(Instant now);
   /// Returns the records of the batch that was out.
-  std::vector<Entry> finish_batch();
+  std::vector<Entry> finish_batch(Instant now);
   /// `may_be_stored` is the value of `OutboxStore::may_hold_failed_commit`.
   void fail_batch(Instant now, bool may_be_stored);
+
+  /// Returns the smoothed duration of a commit if it is worth a packet that asks for credit
+  /// meanwhile.
+  std::optional<Duration> get_slow_sync_time() const;
 
   bool has_records() const { return get_due_time() != kNever || !batch_.empty(); }
   /// Returns whether records that have failed are still waiting.
@@ -87,6 +91,8 @@ class OutboxWriter {
   std::array<Queue, 3> queues_;
   std::vector<OutboxRecord> batch_;
   std::vector<std::uint32_t> batch_indexes_;
+  Instant batch_time_;
+  Duration sync_time_{};
   /// By connection index.
   std::vector<Progress> progress_;
   std::uint64_t unstored_charge_ = 0;

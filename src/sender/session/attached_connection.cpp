@@ -118,15 +118,25 @@ std::uint64_t AttachedConnection::update_announcements(Instant now, Duration rou
     announcements_.pop_front();
   }
   // Asking one round trip ahead makes the grants arrive when the receiver expects them used.
+  const auto check_request_time = [&](Instant due_time) {
+    const Instant request_time = due_time - round_trip_time - kAnnouncementMargin;
+    deadline = request_time > now ? std::min(deadline, request_time) : deadline;
+    return request_time <= now;
+  };
   std::uint64_t bytes = 0;
-  for (std::size_t index = 0; index < announcements_.size(); ++index) {
-    const Instant request_time =
-        announcements_[index].due_time - round_trip_time - kAnnouncementMargin;
-    if (request_time > now) {
-      deadline = std::min(deadline, request_time);
-      break;
-    }
+  for (std::size_t index = 0;
+       index < announcements_.size() && check_request_time(announcements_[index].due_time);
+       ++index) {
     bytes += estimate_wire_size(announcements_[index].size);
+  }
+  // The messages that wait for their sync count as announced.
+  if (const std::optional<Instant> store_time = queue_.predict_store_time();
+      store_time && can_send() && now < *store_time + kAnnouncementLifetime &&
+      check_request_time(*store_time)) {
+    const std::uint64_t begin = queue_.get_position(queue_.get_stored_sequence());
+    const std::uint64_t end =
+        std::min(get_sendable_end(), queue_.get_position(queue_.get_next_sequence()));
+    bytes += estimate_wire_size(end - std::min(begin, end));
   }
   return bytes;
 }

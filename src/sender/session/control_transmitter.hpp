@@ -19,6 +19,7 @@ class ControlTransmitter {
   void set_presumed_reset(bool is_presumed_reset) { is_presumed_reset_ = is_presumed_reset; }
   /// Probes every path at the next call, outside the allowance.
   void request_probes() { are_probes_due_ = true; }
+  bool are_probes_due() const { return are_probes_due_; }
   /// Call before `window` replaces the session's.
   void apply_window(Instant now, const WindowFrame& window);
   /// Returns when it should next be called.

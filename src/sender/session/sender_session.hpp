@@ -58,6 +58,8 @@ class SenderSession {
   void request_window() { writer_.request_status(); }
   /// Asks for an answer on every path.
   void probe_paths() { control_.request_probes(); }
+  /// Returns whether one of those two waits for `poll_transmit`.
+  bool has_request() const { return writer_.is_status_due() || control_.are_probes_due(); }
   const PathSet& get_paths() const { return state_.paths; }
   Instant poll_transmit(Instant now, TransmitQueue& output);
   void send_close(Instant now, const Error& error, TransmitQueue& output) {

@@ -89,9 +89,11 @@ class PosixFile final : public File, Handle {
  public:
   /// `durable_descriptor` is the same file opened with O_DSYNC, or none if it is only read.
   /// `is_direct` is whether that descriptor also has O_DIRECT.
-  PosixFile(UniqueDescriptor descriptor, UniqueDescriptor durable_descriptor,
-            bool is_direct, const std::filesystem::path& path)
-      : Handle(std::move(descriptor), path), durable_handle_(std::move(durable_descriptor), path), is_direct_(is_direct) {}
+  PosixFile(UniqueDescriptor descriptor, UniqueDescriptor durable_descriptor, bool is_direct,
+            const std::filesystem::path& path)
+      : Handle(std::move(descriptor), path),
+        durable_handle_(std::move(durable_descriptor), path),
+        is_direct_(is_direct) {}
 
   Result<std::uint64_t> get_size() override {
     struct stat attributes {};
@@ -320,14 +322,14 @@ class PosixDirectory final : public Directory, Handle {
     bool is_direct = false;
     if (access_ == DirectoryAccess::exclusive) {
       is_direct = supports_direct_io(descriptor.get());
-      durable_descriptor =
-          open_descriptor(get_descriptor(), name.c_str(), O_WRONLY | O_DSYNC | (is_direct ? O_DIRECT : 0));
+      durable_descriptor = open_descriptor(get_descriptor(), name.c_str(),
+                                           O_WRONLY | O_DSYNC | (is_direct ? O_DIRECT : 0));
       if (!durable_descriptor) {
         return describe_errno("open", path);
       }
     }
-    return std::unique_ptr<File>(
-        std::make_unique<PosixFile>(std::move(descriptor), std::move(durable_descriptor), is_direct, path));
+    return std::unique_ptr<File>(std::make_unique<PosixFile>(
+        std::move(descriptor), std::move(durable_descriptor), is_direct, path));
   }
 
   DirectoryAccess access_;

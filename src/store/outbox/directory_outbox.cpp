@@ -160,7 +160,9 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   bool may_hold_failed_commit() const override { return may_hold_failed_commit_; }
-  std::uint64_t get_usage(const std::string& connection_name) const override { return state_.get_connection(connection_name).get_usage(); }
+  std::uint64_t get_usage(const std::string& connection_name) const override {
+    return state_.get_connection(connection_name).get_usage();
+  }
   StoredBacklog measure_backlog(const std::string& connection_name) override {
     return reader_.measure_backlog(connection_name);
   }
@@ -205,11 +207,12 @@ class DirectoryOutbox final : public OutboxStore {
     if (status = status ? log_.upgrade_format(state) : status; status) {
       return status;
     }
-    return Error{status.error().code,
-                 fmt::format("{}. The outbox keeps its messages in log format {}. Its import needs "
-                             "up to {} free bytes; free that space and open it again",
-                             status.error().message, log_.get_version(),
-                             2 * get_required_size(state_.estimate_encoded_size() + reserve_size_))};
+    return Error{
+        status.error().code,
+        fmt::format("{}. The outbox keeps its messages in log format {}. Its import needs "
+                    "up to {} free bytes; free that space and open it again",
+                    status.error().message, log_.get_version(),
+                    2 * get_required_size(state_.estimate_encoded_size() + reserve_size_))};
   }
 
   void remove_read_error_files() {
@@ -364,7 +367,8 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   /// Messages leave room for outcomes, and outcomes for acknowledgements, which shrink the state.
-  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes, std::uint64_t state_size) {
+  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes,
+                           std::uint64_t state_size) {
     std::vector<ByteSpan> pieces;
     changes.append_pieces(pieces);
     const std::uint64_t size = get_required_size(state_size + count_bytes(pieces));

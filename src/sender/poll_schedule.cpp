@@ -1,0 +1,49 @@
+#include "sender/poll_schedule.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+
+void PollSchedule::set_counts(std::size_t connection_count, std::size_t endpoint_count) {
+  connections_.resize(connection_count);
+  endpoints_.resize(endpoint_count);
+  request_full_poll();
+}
+
+bool PollSchedule::begin_poll(Instant now) {
+  if (now < full_poll_time_) {
+    return false;
+  }
+  full_poll_time_ = now + kFullPollInterval;
+  // A connection is due with its endpoint.
+  for (Entry& endpoint : endpoints_) {
+    endpoint.is_marked = true;
+  }
+  return true;
+}
+
+void PollSchedule::finish_connection(std::size_t index, Instant deadline,
+                                     std::size_t endpoint_index, bool is_steady) {
+  connections_[index] = {{deadline, !is_steady}, static_cast<std::uint32_t>(endpoint_index)};
+  mark_endpoint(endpoint_index);
+}
+
+void PollSchedule::finish_endpoint(Instant now, std::size_t index, Instant deadline,
+                                   bool is_backlogged) {
+  // A poll visits the connections first, so only the next one shows them a timeout.
+  const bool has_run_timer = endpoints_[index].deadline <= now;
+  endpoints_[index] = {deadline, is_backlogged || has_run_timer};
+}
+
+Instant PollSchedule::get_deadline() const {
+  Instant deadline = kNever;
+  for (const Connection& connection : connections_) {
+    deadline = std::min(deadline, connection.deadline);
+  }
+  for (const Entry& endpoint : endpoints_) {
+    deadline = std::min(deadline, endpoint.deadline);
+  }
+  return deadline;
+}
+
+}  // namespace pullwire
