@@ -31,7 +31,7 @@ Result<void*> BatchTransaction::get_native_handle() {
 
 Result<bool> BatchTransaction::apply_and_commit(const Dialect& dialect, const ApplyFunction& apply,
                                                 const ReplyWriter& write_replies) {
-  call_apply(dialect, apply);
+  call_apply(apply);
   // The application's statements run first, so that their failure is not taken for an outage.
   if (has_replies_ && rejections_.empty() && run_statements()) {
     if (dialect.suspend_apply_settings != nullptr) {
@@ -56,15 +56,15 @@ Result<bool> BatchTransaction::apply_and_commit(const Dialect& dialect, const Ap
   return false;
 }
 
-bool BatchTransaction::apply_without_commit(const Dialect& dialect, const ApplyFunction& apply) {
-  call_apply(dialect, apply);
+bool BatchTransaction::apply_without_commit(const ApplyFunction& apply) {
+  call_apply(apply);
   if (run_statements() && rejections_.empty()) {
     keep_statement_error(connection_.check_deferred_constraints());
   }
   return !error_ && rejections_.empty();
 }
 
-void BatchTransaction::call_apply(const Dialect& dialect, const ApplyFunction& apply) {
+void BatchTransaction::call_apply(const ApplyFunction& apply) {
   std::vector<const Message*> messages;
   for (const PendingMessage* pending : batch_) {
     if (pending->receipt.verdict != Verdict::rejected) {
@@ -77,7 +77,7 @@ void BatchTransaction::call_apply(const Dialect& dialect, const ApplyFunction& a
     keep_error(applied.error());
   }
   inserts_.flush_rows();
-  rows_.queue_statement({.text = dialect.end_apply, .is_instant = true});
+  rows_.end_apply(has_replies_);
 }
 
 void BatchTransaction::queue_statement(std::string_view text, Row parameters) {

@@ -3,7 +3,7 @@
 
 #include "insert_joiner.hpp"
 #include "pending_message.hpp"
-#include "sql_transaction.hpp"
+#include "worker_transaction.hpp"
 
 namespace pullwire::sql {
 
@@ -17,7 +17,7 @@ class BatchTransaction final : public Transaction {
   using ReplyWriter = std::function<Status(std::span<const Receipt> receipts)>;
 
   /// `rows` has begun the transaction, and has the claims of `receipts`, at least in its queue.
-  BatchTransaction(RowTransaction& rows, Connection& connection,
+  BatchTransaction(WorkerTransaction& rows, Connection& connection,
                    std::span<PendingMessage* const> batch, std::span<Receipt> receipts)
       : rows_(rows), connection_(connection), batch_(batch), receipts_(receipts) {}
 
@@ -29,7 +29,7 @@ class BatchTransaction final : public Transaction {
   Result<bool> apply_and_commit(const Dialect& dialect, const ApplyFunction& apply,
                                 const ReplyWriter& write_replies);
   /// Returns whether the transaction could commit.
-  bool apply_without_commit(const Dialect& dialect, const ApplyFunction& apply);
+  bool apply_without_commit(const ApplyFunction& apply);
 
   /// Whether its error is a refusal, as RefusalHistory defines it.
   bool is_refused() const { return is_statement_error_ && !is_database_at_fault(*error_); }
@@ -37,7 +37,7 @@ class BatchTransaction final : public Transaction {
   const Error& get_error() const { return *error_; }
 
  private:
-  void call_apply(const Dialect& dialect, const ApplyFunction& apply);
+  void call_apply(const ApplyFunction& apply);
   void queue_statement(std::string_view text, Row parameters) override;
   void queue_insert(std::string_view text, Row parameters) override;
   /// Queues a statement of the application, without flushing `inserts_`.
@@ -48,7 +48,7 @@ class BatchTransaction final : public Transaction {
   /// Keeps the first error, unless only a later one says that the message is not at fault.
   void keep_error(const Error& error);
 
-  RowTransaction& rows_;
+  WorkerTransaction& rows_;
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
   std::span<Receipt> receipts_;

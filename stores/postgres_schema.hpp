@@ -14,12 +14,11 @@ namespace pullwire::postgres {
   " SET enable_hashjoin = off SET enable_mergejoin = off"                                \
   " SET plan_cache_mode = force_generic_plan"
 
-// A restart or a failover changes the start time, and a restore the table's file or database.
-#define PULLWIRE_INCARNATION                                        \
-  " hashtextextended(concat_ws(' ',"                                \
-  "   encode(timestamptz_send(pg_postmaster_start_time()), 'hex')," \
-  "   pg_relation_filenode('pullwire_rows'),"                       \
-  "   (SELECT oid FROM pg_database WHERE datname = current_database())), 0) "
+// A restart or a failover changes the start time. A restore changes the table's path, which has the
+// numbers of its database and its file.
+#define PULLWIRE_INCARNATION                                                         \
+  " hashtextextended(encode(timestamptz_send(pg_postmaster_start_time()), 'hex') ||" \
+  "                  pg_relation_filepath('pullwire_rows'), 0) "
 
 /// The version is in the primary key, and each lookup asks for the highest, so that it visits one
 /// tuple however many old ones a snapshot keeps. That index cannot make a key unique, so

@@ -1,10 +1,8 @@
 #include "postgres_statement_cache.hpp"
 
-#include <strings.h>
-
-#include <algorithm>
-#include <array>
 #include <utility>
+
+#include "sql_transaction.hpp"
 
 namespace pullwire::postgres {
 namespace {
@@ -16,16 +14,10 @@ constexpr std::size_t kMaxTextSize = 8_KiB;
 /// A plan that suits a small table can be very slow once that table has grown.
 constexpr std::chrono::seconds kMaxPlanAge{1};
 constexpr std::string_view kUnknownStatementName = "26000";
-/// Only these have a plan. A ROLLBACK thus never depends on a name.
-constexpr std::array<std::string_view, 6> kPlannedCommands{"SELECT", "INSERT", "UPDATE",
-                                                           "DELETE", "MERGE",  "WITH"};
 
+/// Only a data statement has a plan. A ROLLBACK thus never depends on a name.
 bool is_worth_keeping(const std::string& text) {
-  const char* start = text.c_str() + std::min(text.find_first_not_of(" \t\r\n"), text.size());
-  return text.size() <= kMaxTextSize &&
-         std::ranges::any_of(kPlannedCommands, [&](std::string_view command) {
-           return ::strncasecmp(start, command.data(), command.size()) == 0;
-         });
+  return text.size() <= kMaxTextSize && sql::is_data_statement(text);
 }
 
 }  // namespace

@@ -1,6 +1,9 @@
 #include "sql_transaction.hpp"
 
+#include <strings.h>
+
 #include <algorithm>
+#include <array>
 #include <utility>
 
 namespace pullwire::sql {
@@ -60,6 +63,15 @@ Result<std::vector<ClaimResult>> run_claims(RowTransaction&& transaction,
 }
 
 }  // namespace
+
+bool is_data_statement(const std::string& text) {
+  constexpr std::array<std::string_view, 6> kCommands{"SELECT", "INSERT", "UPDATE",
+                                                      "DELETE", "MERGE",  "WITH"};
+  const char* start = text.c_str() + std::min(text.find_first_not_of(" \t\r\n"), text.size());
+  return std::ranges::any_of(kCommands, [&](std::string_view command) {
+    return ::strncasecmp(start, command.data(), command.size()) == 0;
+  });
+}
 
 std::vector<Row> make_key_batch(std::span<const std::string> keys) {
   std::vector<Row> batch;

@@ -1,5 +1,6 @@
 #include "worker_transaction.hpp"
 
+#include <algorithm>
 #include <utility>
 
 namespace pullwire::sql {
@@ -18,9 +19,24 @@ void WorkerTransaction::begin_apply() {
 }
 
 void WorkerTransaction::end_claims(std::span<const std::string> connection_keys) {
-  get_last_statement().success_flag = &has_claims_;
+  get_queued_statements().back().success_flag = &has_claims_;
   connection_keys_ = connection_keys;
   has_ended_claims_ = true;
+}
+
+void WorkerTransaction::end_apply(bool has_replies) {
+  std::vector<Statement>& statements = get_queued_statements();
+  const std::size_t guard_size = get_dialect().begin_apply.size();
+  // No data statement can end a transaction block. Replies need the settings that the guard saves.
+  if (get_dialect().has_receipt_log() && !is_open_ && !has_replies &&
+      std::ranges::all_of(std::span(statements).subspan(guard_size), is_data_statement,
+                          &Statement::text)) {
+    statements.erase(statements.begin() + 1,
+                     statements.begin() + static_cast<std::ptrdiff_t>(guard_size));
+    statements.front().text = "BEGIN";
+  } else {
+    queue_statement({.text = get_dialect().end_apply, .is_instant = true});
+  }
 }
 
 Status WorkerTransaction::roll_back_apply() {
@@ -38,7 +54,8 @@ Result<std::vector<Row>> WorkerTransaction::run_statements() {
   is_open_ = has_begun_apply_;
   has_sent_claims_ = has_ended_claims_;
   // A transaction of one round trip is usually too short to be worth it.
-  if (has_sent_claims_ && !is_commit_queued()) {
+  const std::vector<Statement>& statements = get_queued_statements();
+  if (has_sent_claims_ && !statements.empty() && statements.back().text != "COMMIT") {
     publish_keys(connection_keys_);
   }
   return LogTransaction::run_statements();

@@ -28,6 +28,9 @@ class WorkerTransaction final : public LogTransaction {
   void end_claims(std::span<const std::string> connection_keys);
   /// Whether the statements before `end_claims` were sent, and are not known to have succeeded.
   bool has_unconfirmed_claims() const { return has_sent_claims_ && !has_claims_; }
+  /// Follows the statements of `apply`. Drops the guard of `Dialect::begin_apply` if it is
+  /// needless.
+  void end_apply(bool has_replies);
   /// Does nothing if no statement was sent since `begin_apply`.
   Status roll_back_apply();
 

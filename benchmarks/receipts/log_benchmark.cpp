@@ -89,7 +89,7 @@ void commit_batch(sql::ConsumerStore& store, const sql::WorkerConnection& connec
     throw std::runtime_error("a claim was not granted");
   }
   rows.queue_statement(std::move(insertion));
-  rows.queue_statement({.text = store.get_database().dialect.end_apply, .is_instant = true});
+  rows.end_apply(false);
   rows.queue_commit();
   get_value(rows.run_statements());
   claim_writer->handle_commit();
