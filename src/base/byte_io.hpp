@@ -41,11 +41,14 @@ class ByteWriter {
   }
 
   void write_varint(std::uint64_t value) {
-    std::byte* next = claim_bytes(get_varint_size(value)).data();
+    PW_CHECK(get_remaining() >= kMaxVarintSize || get_remaining() >= get_varint_size(value));
+    std::byte* const begin = buffer_.data();
+    std::size_t size = size_;
     for (; value >= 0x80; value >>= 7U) {
-      *next++ = static_cast<std::byte>(value | 0x80U);
+      begin[size++] = static_cast<std::byte>(value | 0x80U);
     }
-    *next = static_cast<std::byte>(value);
+    begin[size] = static_cast<std::byte>(value);
+    size_ = size + 1;
   }
 
   /// Writes a varint length and the bytes.

@@ -12,6 +12,7 @@ inline constexpr std::size_t kCacheLineSize = 64;
 /// Starts loading `count` objects into the cache.
 template <typename T>
 [[gnu::always_inline]] inline void prefetch_objects(const T* objects, std::size_t count = 1) {
+#pragma GCC unroll 4
   for (std::size_t offset = 0; offset < count * sizeof(T); offset += kCacheLineSize) {
     __builtin_prefetch(reinterpret_cast<const char*>(objects) + offset);
   }

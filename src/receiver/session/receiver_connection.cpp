@@ -256,7 +256,7 @@ Status ReceiverConnection::handle_data(Instant now, Instant sender_start_time,
   if (!reassembly_.add_frame(now, sender_start_time, frame)) {
     return make_violation("sent contradictory or too many fragments of a message");
   }
-  if (record_->has_outstanding_messages() && !reassembly_.is_incomplete(frame.sequence) &&
+  if (!reassembly_.is_incomplete(frame.sequence) && record_->has_outstanding_messages() &&
       !(frame.is_ordered && reassembly_.has_gap_before(frame.sequence))) {
     outcome_timer_.add_message(now, frame.sequence);
   }

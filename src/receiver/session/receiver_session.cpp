@@ -87,10 +87,10 @@ void ReceiverSession::prefetch_state() const {
 
 Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   const PacketHeader header = read_packet_header(datagram.bytes);
-  ReceivedPackets first_packets;
   const bool is_new_path = header.path_index >= paths_.size();
+  const auto first_packets = is_new_path ? std::make_unique<ReceivedPackets>() : nullptr;
   ReceivedPackets& packets =
-      is_new_path ? first_packets : paths_[header.path_index].get_received_packets();
+      is_new_path ? *first_packets : paths_[header.path_index].get_received_packets();
   const auto arrival = header.path_index < kMaxPathCount
                            ? packets.open_packet(*peer_.protector, header, datagram.bytes)
                            : std::nullopt;
@@ -109,7 +109,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   }
   if (is_new_path) {
     paths_.resize(header.path_index + 1U);
-    paths_.back().get_received_packets() = std::move(first_packets);
+    paths_.back().get_received_packets() = std::move(*first_packets);
   }
   SenderPacket& packet = context_.packet;
   if (!parse_packet(get_packet_body(datagram.bytes), packet)) {

@@ -74,20 +74,22 @@ std::span<Datagram> DatagramReader::read_datagrams(const UdpSocket& socket,
   }
   datagrams_.clear();
   clock.sample_clocks();
+  Datagram datagram{.route = {.socket_index = socket_index}};
   for (std::size_t index = 0; index < used_count_; ++index) {
     mmsghdr& header = headers_[index];
     if ((header.msg_hdr.msg_flags & MSG_TRUNC) != 0) {
       continue;
     }
-    Route route{socket_index, to_address(slots_[index].remote), socket.get_local_address()};
-    const ControlValues values = read_control_values(header.msg_hdr, route.local);
-    const Instant arrival_time = clock.convert_timestamp(read_receive_timestamp(header.msg_hdr));
+    datagram.route.remote = to_address(slots_[index].remote);
+    datagram.route.local = socket.get_local_address();
+    const ControlValues values = read_control_values(header.msg_hdr, datagram.route.local);
+    datagram.arrival_time = clock.convert_timestamp(read_receive_timestamp(header.msg_hdr));
     std::span bytes(static_cast<std::byte*>(slots_[index].buffer.iov_base), header.msg_len);
     const std::size_t segment_size = values.segment_size > 0 ? values.segment_size : bytes.size();
     while (!bytes.empty() && segment_size <= kMaxDatagramSize) {
-      const std::size_t size = std::min(segment_size, bytes.size());
-      datagrams_.push_back({route, bytes.first(size), arrival_time});
-      bytes = bytes.subspan(size);
+      datagram.bytes = bytes.first(std::min(segment_size, bytes.size()));
+      datagrams_.push_back(datagram);
+      bytes = bytes.subspan(datagram.bytes.size());
     }
   }
   if (!is_full()) {
