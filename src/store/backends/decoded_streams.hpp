@@ -4,6 +4,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/id_hash.hpp"
 #include "store/backends/row_map.hpp"
 #include "store/receipts/row_cache.hpp"
 
@@ -38,14 +39,6 @@ class DecodedStreams {
     const VersionedValue* stored_connection = nullptr;
     CachedRow connection;
     CachedRow stream;
-  };
-
-  /// A sender chooses its ids, but each costs it an attach.
-  struct IdHash {
-    std::size_t operator()(const StreamId& id) const noexcept {
-      return std::hash<std::string_view>()(
-          {reinterpret_cast<const char*>(id.bytes.data()), id.bytes.size()});
-    }
   };
 
   struct alignas(64) Stripe {

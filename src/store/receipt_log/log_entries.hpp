@@ -2,8 +2,9 @@
 #pragma once
 
 #include <functional>
-#include <map>
+#include <unordered_map>
 
+#include "base/id_hash.hpp"
 #include "store/receipt_log/log_table.hpp"
 
 namespace pullwire {
@@ -34,7 +35,7 @@ class ClaimEncoder {
   };
 
   LogId log_id_;
-  std::map<StreamId, Stream> streams_;
+  std::unordered_map<StreamId, Stream, IdHash> streams_;
 };
 
 /// Gets a claim without its reply, or a reply with only `stream_id` and `sequences`. The names, the

@@ -1,6 +1,9 @@
 // Claims as one appended entry for each commit. docs/contributors/receipt-log.md has the rules.
 #pragma once
 
+#include <unordered_map>
+
+#include "base/id_hash.hpp"
 #include "base/interval_set.hpp"
 #include "store/receipt_log/log_entries.hpp"
 
@@ -68,7 +71,7 @@ class PULLWIRE_API LogWriter {
   /// Of its latest committed entry.
   std::uint64_t last_index_ = 0;
   bool needs_checkout_ = false;
-  std::map<StreamId, Stream> streams_;
+  std::unordered_map<StreamId, Stream, IdHash> streams_;
   std::vector<std::string> connection_keys_;
   /// These three are of the transaction that has not committed.
   std::vector<std::pair<Stream*, SequenceRange>> open_claims_;
