@@ -22,6 +22,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Backups that are older than the kept streams](evicted-streams.md) | Superseded by [receipt-rows](receipt-rows.md) |
 | [Why the promises end where they do](limits-of-the-promises.md) | Current |
 | [Resubmissions, and the order of a key in a group](groups.md) | Current |
+| [When a connection leaves its member](failover-policy.md) | Current |
 | [Failover by two rules, and bounded control traffic](failover-rules.md) | Current |
 | [Replies](replies.md) | Current |
 | [Cancellation, expiry and headers](cancellation.md) | Its rule for expiry is superseded by [expiry](expiry.md) |

@@ -1,4 +1,4 @@
-// Decides when a connection leaves its receiver.
+// Decides when a connection leaves its receiver. See journal/failover-policy.md.
 #pragma once
 
 #include <array>
