@@ -7,12 +7,13 @@ namespace pullwire::sql {
 
 struct PendingMessage {
   explicit PendingMessage(Message received)
-      : message(std::move(received)), receipt(message.make_receipt()) {
-    key = {receipt.sender_name, receipt.outbox_name, receipt.connection_name};
+      : message(std::move(received)), receipt(message.make_receipt()) {}
+
+  ConnectionKey make_key() const {
+    return {receipt.sender_name, receipt.outbox_name, receipt.connection_name};
   }
 
   Message message;
-  ConnectionKey key;
   Receipt receipt;
   /// For a returned message. Without a delay, its release counts toward the delivery limit.
   std::optional<Duration> release_delay = Duration::zero();

@@ -48,12 +48,24 @@ TEST_F(ConsumerExpiry, NoMessageIsAppliedAfterTwoLockWaitsOfItsBatch) {
   wait_unless_expired([&] { return get_held_bytes() >= 3 * message_bytes; });
   // Nothing shows the step to the worker's queue.
   std::this_thread::sleep_for(300ms);
-  auto first_lock = std::make_unique<TableLock>(backend_.server);
-  wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
+  // Each lock is requested behind the worker, which so gets one transaction between two of them.
+  const auto request_lock = [&] {
+    auto lock = std::make_unique<TableLock>(backend_.server);
+    wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
+    return lock;
+  };
+  const auto wait_for_worker = [&] {
+    wait_unless_expired([&] {
+      return !has_waiter("mode = 'ExclusiveLock'") && has_waiter("mode <> 'ExclusiveLock'");
+    });
+  };
+  auto checkout_lock = request_lock();
   is_blocked_ = false;
-  wait_unless_expired([&] { return has_waiter("mode <> 'ExclusiveLock'"); });
-  auto second_lock = std::make_unique<TableLock>(backend_.server);
-  wait_until([&] { return has_waiter("mode = 'ExclusiveLock'"); });
+  wait_for_worker();
+  auto first_lock = request_lock();
+  checkout_lock.reset();
+  wait_for_worker();
+  auto second_lock = request_lock();
 
   // The worker gets its claims between the two locks, and rolls back for the first message.
   std::this_thread::sleep_until(first_expiry + kAfterMargin);
