@@ -86,6 +86,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Old rows of a receipt directory stay on disk](receipt-directory.md) | Current |
 | [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
 | [Rows in SQL, takeovers and migration](sql-rows.md) | Current |
+| [The receipt log](receipt-log.md) | Current |
 | [The transactional consumer](transactional-consumer.md) | Current, except for its receiving thread |
 | [Joined inserts, kept plans and the consumer in each interface](joined-inserts.md) | Current |
 | [Workers that receive their own connections](consumer-partitions.md) | Current |

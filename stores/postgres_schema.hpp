@@ -81,7 +81,11 @@ inline constexpr std::array kCreateTables{
     R"(CREATE OR REPLACE FUNCTION pullwire_append_entry(
          log_key BYTEA, entry_index BIGINT, entry BYTEA, incarnation BIGINT)
        RETURNS void AS $$ BEGIN
-         INSERT INTO pullwire_rows VALUES (log_key, entry_index, entry);
+         INSERT INTO pullwire_rows VALUES (log_key, entry_index, entry) ON CONFLICT DO NOTHING;
+         IF NOT FOUND THEN
+           RAISE serialization_failure USING MESSAGE =
+             'a connection of this pullwire worker has changed; the worker repeats its batch';
+         END IF;
          INSERT INTO pullwire_rows AS r SELECT log_key, entry_index - 1, '' WHERE entry_index > 0
          ON CONFLICT (key, version) DO UPDATE SET value = '' WHERE substr(r.value, 1, 1) <> 'c';
          IF FOUND OR incarnation <> )" PULLWIRE_INCARNATION R"( THEN

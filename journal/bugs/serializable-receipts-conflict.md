@@ -42,3 +42,5 @@ for another worker. The application's own transactions at those levels still con
 
 **Still open** (`VerdictWriteFailsOwnRepeatableReadClaim`): an independent tester (a model) of the clients showed that steady expiries then fail
 every claim of that connection until they end. No fix was tried.
+
+**Later.** With the [receipt log](../receipt-log.md), a worker's transaction reads no receipt and locks no row. Both fixes were removed, and their tests remain.
