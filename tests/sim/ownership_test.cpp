@@ -160,6 +160,15 @@ TEST_P(SharedStoreTest, RestartedSenderFencesTheQueueOfTheStandby) {
   EXPECT_EQ(std::ranges::count(get_messages(), 1U, count_hand_overs), 2);
 }
 
+TEST_P(SharedStoreTest, OnlyAClaimReplacesTheOwnershipCheckOfAnUntaggedMessage) {
+  config_.has_increasing_tags = false;
+  start_world();
+  get_receiver().get_host().pause_store();
+  send_and_wait();
+  EXPECT_EQ(get_messages().at(0).handed_count, has_claims() ? 1U : 0U);
+  get_receiver().get_host().resume_store();
+}
+
 TEST_P(SharedStoreTest, PrimaryDropsWhatACloneGaveToTheStandby) {
   config_.scenario.aggregators.standby = true;
   start_world();
