@@ -72,6 +72,15 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
       ->allow_extra_args(false);
   command->add_option("--transport", arguments->transport, "The TCP peers need `run`")
       ->check(CLI::IsMember({"pullwire"}));
+  command
+      ->add_option_function<double>(
+          "--sync-ms",
+          [arguments](double milliseconds) {
+            const Duration delay = from_seconds(milliseconds / 1000);
+            arguments->options.host_model.disk_delay = {delay, delay};
+          },
+          "The duration of each commit to a disk; the default is 0.2 to 0.6")
+      ->check(CLI::Range(0.01, 10'000.0));
   command->add_option("--time-dilation", arguments->time_dilation, "Run this many times slower")
       ->check(CLI::Range(1.0, 100.0));
   command->add_option("--io-threads", deployment.shard_count, "Shards of each receiver")

@@ -28,6 +28,8 @@ struct OutboxSpace {
   std::uint64_t connection_count = 0;
   /// The sum of `SendBudget::get_outbox_share`.
   std::uint64_t total_share = 0;
+  /// How many connections wait for EventKind::writable.
+  std::uint64_t blocked_count = 0;
 };
 
 /// Returns `time` as a `StoredMessage::expiry_time`.

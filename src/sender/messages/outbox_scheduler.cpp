@@ -150,6 +150,8 @@ void OutboxScheduler::handle_read(Instant now, const OutboxRead& read,
 }
 
 void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response) {
+  // Otherwise the commit concerns only the connections that have a record in it.
+  const bool concerns_all = !response.status || context_.outbox_space.blocked_count != 0;
   if (response.status) {
     for (const auto& [record, connection_index] : context_.outbox.finish_batch(now)) {
       if (connection_index == OutboxWriter::kReportOnlyConnection) {
@@ -179,8 +181,16 @@ void OutboxScheduler::handle_commit(Instant now, const OutboxResponse& response)
     context_.outbox.fail_batch(now, response.may_be_stored);
     context_.poll_schedule.request_full_poll();
   }
-  for (MessageLedger* ledger : ledgers_) {
-    ledger->finish_commit(now);
+  if (concerns_all) {
+    for (MessageLedger* ledger : ledgers_) {
+      ledger->finish_commit(now);
+    }
+  } else {
+    for (const auto& [name, charge] : response.usage) {
+      if (MessageLedger* ledger = usage_.at(name).ledger) {
+        ledger->finish_commit(now);
+      }
+    }
   }
   if (context_.is_closed) {
     close();

@@ -80,6 +80,7 @@ Status SendBudget::check_acceptance(std::uint64_t size) {
   if (limit == Limit::none) {
     return {};
   }
+  context_.outbox_space.blocked_count += blocked_size_ ? 0 : 1;
   blocked_size_ = std::min(size, blocked_size_.value_or(size));
   if (limit == Limit::message_count) {
     return Error{
@@ -102,6 +103,7 @@ bool SendBudget::take_writable_flag() {
     return false;
   }
   blocked_size_.reset();
+  --context_.outbox_space.blocked_count;
   return true;
 }
 

@@ -11,8 +11,7 @@ class SendBudget {
   /// What counts against the window.
   enum class Scope : std::uint8_t { messages_and_outcomes, messages };
 
-  SendBudget(const SenderContext& context, std::uint32_t connection_index,
-             std::uint64_t send_buffer)
+  SendBudget(SenderContext& context, std::uint32_t connection_index, std::uint64_t send_buffer)
       : context_(context),
         connection_index_(connection_index),
         send_buffer_(std::max(send_buffer, kMinMessageCharge)) {}
@@ -49,7 +48,7 @@ class SendBudget {
   std::uint64_t get_unstored_charge() const;
   std::uint64_t get_outbox_size() const;
 
-  const SenderContext& context_;
+  SenderContext& context_;
   std::uint32_t connection_index_;
   std::uint64_t send_buffer_;
   std::uint64_t message_count_ = 0;

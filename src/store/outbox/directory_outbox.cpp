@@ -207,12 +207,11 @@ class DirectoryOutbox final : public OutboxStore {
     if (status = status ? log_.upgrade_format(state) : status; status) {
       return status;
     }
-    return Error{
-        status.error().code,
-        fmt::format("{}. The outbox keeps its messages in log format {}. Its import needs "
-                    "up to {} free bytes; free that space and open it again",
-                    status.error().message, log_.get_version(),
-                    2 * get_required_size(state_.estimate_encoded_size() + reserve_size_))};
+    return Error{status.error().code,
+                 fmt::format("{}. The outbox keeps its messages in log format {}. Its import needs "
+                             "up to {} free bytes; free that space and open it again",
+                             status.error().message, log_.get_version(),
+                             2 * get_required_size(state_size_ + reserve_size_))};
   }
 
   void remove_read_error_files() {
@@ -324,17 +323,17 @@ class DirectoryOutbox final : public OutboxStore {
 
   Status commit_to_journal(std::span<const OutboxRecord> records, const Additions& additions) {
     const FrameBody changes = encode_changes(records, additions);
-    const std::uint64_t state_size = state_.estimate_encoded_size();
-    if (Status status = reserve_space_for(records, changes, state_size); !status) {
+    if (Status status = reserve_space_for(records, changes); !status) {
       return status;
     }
-    if (Status status = log_.commit_changes(changes, state_size,
+    if (Status status = log_.commit_changes(changes, state_size_,
                                             std::bind_front(&DirectoryOutbox::write_state, this));
         !status) {
       may_hold_failed_commit_ = log_.has_written_changes();
       return status;
     }
     ++state_.commit_number;
+    state_size_ -= state_.estimate_encoded_size(std::views::keys(additions));
     for (const auto& [name, addition] : additions) {
       fingerprint_copiers_.at(name).finish_commit(state_.get_connection(name),
                                                   addition.copied_segments);
@@ -346,9 +345,12 @@ class DirectoryOutbox final : public OutboxStore {
     if (!records.empty()) {
       unused_segment_ids_.clear();
     }
-    for (ConnectionState& connection : std::views::values(state_.connections)) {
-      connection.collect_garbage(unused_segment_ids_);
+    for (const std::string& name : std::views::keys(additions)) {
+      if (const auto entry = state_.connections.find(name); entry != state_.connections.end()) {
+        entry->second.collect_garbage(unused_segment_ids_);
+      }
     }
+    state_size_ += state_.estimate_encoded_size(std::views::keys(additions));
     remove_unused_segments();
     return {};
   }
@@ -367,11 +369,10 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   /// Messages leave room for outcomes, and outcomes for acknowledgements, which shrink the state.
-  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes,
-                           std::uint64_t state_size) {
+  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes) {
     std::vector<ByteSpan> pieces;
     changes.append_pieces(pieces);
-    const std::uint64_t size = get_required_size(state_size + count_bytes(pieces));
+    const std::uint64_t size = get_required_size(state_size_ + count_bytes(pieces));
     if (std::ranges::any_of(records, holds_change<StoredMessage>)) {
       return log_.reserve_space(size + reserve_size_);
     }
@@ -394,7 +395,7 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   Status reserve_space(std::uint64_t extra_size) {
-    return log_.reserve_space(get_required_size(state_.estimate_encoded_size() + extra_size));
+    return log_.reserve_space(get_required_size(state_size_ + extra_size));
   }
 
   /// The next opening removes what fails here.
@@ -409,6 +410,8 @@ class DirectoryOutbox final : public OutboxStore {
   /// A copy, since each commit writes the one in `log_`.
   const UniqueId log_id_ = log_.get_id();
   OutboxState state_;
+  /// The estimate of its encoded size, which a commit updates for its own connections.
+  std::uint64_t state_size_ = state_.estimate_encoded_size(std::views::keys(state_.connections));
   OutboxReader reader_{state_, log_.get_directory(), log_.get_id()};
   /// By connection name.
   std::map<std::string, FingerprintCopier> fingerprint_copiers_;

@@ -415,12 +415,8 @@ void OutboxState::encode_state(RecordEncoder& encoder) const {
   }
 }
 
-std::uint64_t OutboxState::estimate_encoded_size() const {
-  std::uint64_t size = kFileBlockSize + 2 * (kFixedRecordsSize + damage_report.text.size());
-  for (const auto& [name, connection] : connections) {
-    size += connection.estimate_encoded_size();
-  }
-  return size;
+std::uint64_t OutboxState::estimate_shared_size() const {
+  return kFileBlockSize + 2 * (kFixedRecordsSize + damage_report.text.size());
 }
 
 }  // namespace pullwire

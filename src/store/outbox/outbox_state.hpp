@@ -137,8 +137,18 @@ struct OutboxState {
   OutboxUsage get_usage() const;
   /// Adds records that rebuild this state. `encoder` refers to the state's payloads.
   void encode_state(RecordEncoder& encoder) const;
-  /// Returns an upper bound on the size of a block with those records.
-  std::uint64_t estimate_encoded_size() const;
+  /// Returns an upper bound on the size of a block with those records, if it had only the
+  /// connections among `connection_names`.
+  std::uint64_t estimate_encoded_size(const auto& connection_names) const {
+    std::uint64_t size = estimate_shared_size();
+    for (const std::string& name : connection_names) {
+      const auto entry = connections.find(name);
+      size += entry != connections.end() ? entry->second.estimate_encoded_size() : 0;
+    }
+    return size;
+  }
+  /// Returns the part of that bound that belongs to no connection.
+  std::uint64_t estimate_shared_size() const;
 
   std::map<std::string, ConnectionState> connections;
   OutboxNames names;
