@@ -76,10 +76,11 @@ void add_simulate_command(CLI::App& app, int& exit_status) {
       ->add_option_function<double>(
           "--sync-ms",
           [arguments](double milliseconds) {
-            const Duration delay = from_seconds(milliseconds / 1000);
+            // A commit has one delay before it and one after it.
+            const Duration delay = from_seconds(milliseconds / 1000) / 2;
             arguments->options.host_model.disk_delay = {delay, delay};
           },
-          "The duration of each commit to a disk; the default is 0.2 to 0.6")
+          "The duration of each commit to an outbox; the default is 0.4 to 1.2")
       ->check(CLI::Range(0.01, 10'000.0));
   command->add_option("--time-dilation", arguments->time_dilation, "Run this many times slower")
       ->check(CLI::Range(1.0, 100.0));

@@ -1,41 +1,51 @@
-// The request for credit overlaps a slow sync of the outbox, and the data follows the sync.
-#include "tests/sim/revert_fixture.hpp"
+// The request for credit overlaps a slow sync of the outbox.
+#include <gmock/gmock.h>
+
+#include "lab/check/checker.hpp"
+#include "lab/sim/scenario_simulation.hpp"
 
 namespace pullwire::sim {
 namespace {
 
-constexpr Duration kSyncTime = 60ms;
+constexpr Duration kRoundTripTime = 40ms;
+constexpr std::string_view kScenario = R"(
+name = "slow-sync"
+duration_s = 10
+durable = true
+[aggregators]
+count = 1
+link_mbit = 1000
+[[gateways]]
+count = 30
+paths = [{ rtt_ms = 40, mbit = 1000 }]
+[load]
+messages_per_s = 20
+sizes = [{ weight = 1, min_kib = 256, max_kib = 256 }]
+)";
 
-/// Sends a message that exceeds the credit of a session that has not asked, and returns the time
-/// until the sender has transmitted all of it.
-Duration measure_transmission_time(Duration sync_time) {
-  static const std::vector<std::byte> payload(1_MiB);
-  const lab::Scenario scenario{.durable = true, .gateways = {{.paths = {make_path(40ms, 1000)}}}};
-  Deployment deployment(scenario);
-  deployment.environment.set_disk_delay({sync_time, sync_time});
-  deployment.run_for(1s);
-  Duration time{};
-  // The earlier messages let the sender measure its disk and its uplink.
-  for (std::uint64_t tag = 1; tag <= 20; ++tag) {
-    SenderCore& core = deployment.sender.access_core();
-    const MessageId id = deployment.ids[tag] =
-        *core.submit_message(deployment.sender.read_clock(), 0, {payload}, {.tag = tag});
-    const SendQueue& queue = core.get_outbox().get_ledger(0).get_queue();
-    for (time = {}; !queue.get_message(id.sequence).was_transmitted && time < 5s; time += 1ms) {
-      if (time < sync_time) {
-        EXPECT_LE(queue.get_announced_sequence(), id.sequence);
-      }
-      deployment.run_for(1ms);
-    }
-    deployment.run_for(1s);
-    EXPECT_THAT(deployment.outcomes, testing::Contains(testing::Pair(tag, Outcome::delivered)));
-  }
-  return time;
+Duration measure_median_latency(Duration disk_delay, std::uint64_t standing_credit) {
+  const auto scenario = lab::parse_scenario(std::string(kScenario), "test", {});
+  SimulationResult result =
+      simulate_scenario(*scenario, {.deployment = {.standing_credit = standing_credit},
+                                    .host_model = {.disk_delay = {disk_delay, disk_delay}}});
+  const lab::CheckedRun run =
+      *lab::check_records(*scenario, result.metadata, std::move(result.records));
+  EXPECT_THAT(run.violations.examples, testing::IsEmpty());
+  std::vector<std::int64_t> latencies;
+  std::ranges::transform(run.messages, std::back_inserter(latencies),
+                         &lab::MessageRow::get_latency_ns);
+  std::ranges::sort(latencies);
+  return Duration(latencies.at(latencies.size() / 2));
+}
+
+/// Returns how much later a message is delivered if the standing credit does not cover it.
+Duration measure_credit_wait(Duration disk_delay) {
+  return measure_median_latency(disk_delay, 16_KiB) - measure_median_latency(disk_delay, 256_MiB);
 }
 
 TEST(SlowSyncTest, HidesTheWaitForCredit) {
-  EXPECT_LT(measure_transmission_time(kSyncTime),
-            measure_transmission_time(100us) + kSyncTime - 20ms);
+  ASSERT_GT(measure_credit_wait(100us), kRoundTripTime / 2);
+  EXPECT_LT(measure_credit_wait(60ms), kRoundTripTime / 4);
 }
 
 }  // namespace

@@ -216,7 +216,6 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   unstored_sizes_.push_back(size);
   if (context_.is_durable) {
     queue_.set_accepted_sequence(next_sequence_);
-    queue_.set_slow_sync_time(context_.outbox.get_slow_sync_time());
     if (sequence == streams_.back().first_sequence) {
       context_.outbox.add_record(now, connection_index_, {name_, streams_.back()});
     }

@@ -12,7 +12,7 @@ namespace {
 constexpr Duration kAcknowledgementDelay = 200ms;
 /// After a shorter sync, the request for credit shares the message's first packet.
 constexpr Duration kMinSlowSyncTime = 2ms;
-/// Limits the effect of one stall on the smoothed duration.
+/// Limits the effect of one stall on the smoothed duration, and on the requests for credit.
 constexpr Duration kMaxSyncTimeSample = 100ms;
 
 const StoredMessage* find_message(const OutboxRecord& record) {
@@ -158,8 +158,13 @@ void OutboxWriter::fail_batch(Instant now, bool may_be_stored) {
   }
 }
 
-std::optional<Duration> OutboxWriter::get_slow_sync_time() const {
-  return sync_time_ >= kMinSlowSyncTime ? std::optional(sync_time_) : std::nullopt;
+std::optional<OutboxWriter::SyncForecast> OutboxWriter::predict_slow_sync(Instant now) const {
+  const Instant start_time = batch_.empty() ? now : batch_time_;
+  if (sync_time_ < kMinSlowSyncTime || now > start_time + sync_time_ + kMaxSyncTimeSample ||
+      has_failed()) {
+    return std::nullopt;
+  }
+  return SyncForecast{start_time, sync_time_};
 }
 
 bool OutboxWriter::has_failed() const {

@@ -46,9 +46,15 @@ class OutboxWriter {
   /// `may_be_stored` is the value of `OutboxStore::may_hold_failed_commit`.
   void fail_batch(Instant now, bool may_be_stored);
 
-  /// Returns the smoothed duration of a commit if it is worth a packet that asks for credit
-  /// meanwhile.
-  std::optional<Duration> get_slow_sync_time() const;
+  struct SyncForecast {
+    /// Of the commit that is out, or else of one that starts now.
+    Instant start_time;
+    /// Of each commit.
+    Duration duration;
+  };
+  /// Returns nothing unless commits succeed, and are slow enough to be worth a packet that asks
+  /// for credit meanwhile.
+  std::optional<SyncForecast> predict_slow_sync(Instant now) const;
 
   bool has_records() const { return get_due_time() != kNever || !batch_.empty(); }
   /// Returns whether records that have failed are still waiting.

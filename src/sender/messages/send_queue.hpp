@@ -97,14 +97,6 @@ class SendQueue {
   /// One past the last message that a durable outbox has accepted, in the backlog too; else 0.
   std::uint64_t get_accepted_sequence() const { return accepted_sequence_; }
   void set_accepted_sequence(std::uint64_t sequence) { accepted_sequence_ = sequence; }
-  /// As in `OutboxWriter::get_slow_sync_time`.
-  void set_slow_sync_time(std::optional<Duration> time) { slow_sync_time_ = time; }
-  /// Returns when the first message that waits for a slow sync is expected to be stored, if any.
-  std::optional<Instant> predict_store_time() const {
-    return slow_sync_time_ && stored_sequence_ < next_sequence_
-               ? std::optional(get_message(stored_sequence_).submit_time + *slow_sync_time_)
-               : std::nullopt;
-  }
   /// Returns whether a stored message is not completed.
   bool has_stored_messages() const { return get_first_sequence() < stored_sequence_; }
   /// A sequence that the queue does not hold reads as a completed message of size 0.
@@ -252,7 +244,6 @@ class SendQueue {
   bool is_throttled_ = false;
   std::uint64_t unordered_end_ = 0;
   std::uint64_t accepted_sequence_ = 0;
-  std::optional<Duration> slow_sync_time_;
   std::uint64_t receiver_size_limit_ = kMessageSizeLimit;
   /// The sequences of the stored unordered messages that are pending.
   IntervalSet unordered_;

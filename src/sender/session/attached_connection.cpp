@@ -1,5 +1,7 @@
 #include "sender/session/attached_connection.hpp"
 
+#include <numeric>
+
 namespace pullwire {
 namespace {
 
@@ -12,6 +14,20 @@ constexpr Duration kAnnouncementMargin = 5ms;
 constexpr Duration kAnnouncementLifetime = 100ms;
 /// Below this age of the oldest message, a receiver soon learns as much from the age itself.
 constexpr Duration kMinAgeForAcceptedSequence = 250ms;
+
+/// Returns the first message that is not stored and was submitted after `time`, or the next one.
+std::uint64_t find_unstored_after(const SendQueue& queue, Instant time) {
+  std::uint64_t begin = queue.get_stored_sequence();
+  for (std::uint64_t end = queue.get_next_sequence(); begin < end;) {
+    const std::uint64_t middle = std::midpoint(begin, end);
+    if (queue.get_message(middle).submit_time <= time) {
+      begin = middle + 1;
+    } else {
+      end = middle;
+    }
+  }
+  return begin;
+}
 
 }  // namespace
 
@@ -118,27 +134,39 @@ std::uint64_t AttachedConnection::update_announcements(Instant now, Duration rou
     announcements_.pop_front();
   }
   // Asking one round trip ahead makes the grants arrive when the receiver expects them used.
-  const auto check_request_time = [&](Instant due_time) {
-    const Instant request_time = due_time - round_trip_time - kAnnouncementMargin;
-    deadline = request_time > now ? std::min(deadline, request_time) : deadline;
-    return request_time <= now;
-  };
   std::uint64_t bytes = 0;
-  for (std::size_t index = 0;
-       index < announcements_.size() && check_request_time(announcements_[index].due_time);
-       ++index) {
+  for (std::size_t index = 0; index < announcements_.size(); ++index) {
+    const Instant request_time =
+        announcements_[index].due_time - round_trip_time - kAnnouncementMargin;
+    if (request_time > now) {
+      deadline = std::min(deadline, request_time);
+      break;
+    }
     bytes += estimate_wire_size(announcements_[index].size);
   }
-  // The messages that wait for their sync count as announced.
-  if (const std::optional<Instant> store_time = queue_.predict_store_time();
-      store_time && can_send() && now < *store_time + kAnnouncementLifetime &&
-      check_request_time(*store_time)) {
-    const std::uint64_t begin = queue_.get_position(queue_.get_stored_sequence());
-    const std::uint64_t end =
-        std::min(get_sendable_end(), queue_.get_position(queue_.get_next_sequence()));
-    bytes += estimate_wire_size(end - std::min(begin, end));
-  }
   return bytes;
+}
+
+std::uint64_t AttachedConnection::count_syncing_bytes(Instant now, Duration round_trip_time,
+                                                      const OutboxWriter::SyncForecast& forecast,
+                                                      Instant& deadline) const {
+  // A message that was submitted during a commit waits for the next one.
+  const std::uint64_t first_sequence = queue_.get_stored_sequence();
+  std::uint64_t end_sequence = first_sequence;
+  // Credit that arrives before the sync has ended would be spent outside the receiver's schedule.
+  Instant request_time = forecast.start_time - round_trip_time;
+  for (const std::uint64_t batch_end :
+       {find_unstored_after(queue_, forecast.start_time), queue_.get_next_sequence()}) {
+    request_time += forecast.duration;
+    if (request_time <= now) {
+      end_sequence = batch_end;
+    } else if (batch_end > end_sequence) {
+      deadline = std::min(deadline, request_time);
+    }
+  }
+  const std::uint64_t begin = queue_.get_position(first_sequence);
+  const std::uint64_t end = std::min(get_sendable_end(), queue_.get_position(end_sequence));
+  return can_send() && end > begin ? estimate_wire_size(end - begin) : 0;
 }
 
 std::size_t AttachedConnection::get_data_prefix_size() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "sender/messages/backlog_meter.hpp"
+#include "sender/messages/outbox_writer.hpp"
 #include "sender/messages/outcome_sync_tracker.hpp"
 #include "sender/session/repair_queue.hpp"
 
@@ -69,6 +70,11 @@ class AttachedConnection {
   void finish_announcement();
   /// Returns the announced bytes to ask for now, and lowers `deadline` to the next change.
   std::uint64_t update_announcements(Instant now, Duration round_trip_time, Instant& deadline);
+  /// Returns the wire bytes of the messages that are expected to be stored within
+  /// `round_trip_time`. Lowers `deadline` to the time at which that number grows.
+  std::uint64_t count_syncing_bytes(Instant now, Duration round_trip_time,
+                                    const OutboxWriter::SyncForecast& forecast,
+                                    Instant& deadline) const;
 
   /// Returns the size of what `write_data_prefix` writes.
   std::size_t get_data_prefix_size() const;

@@ -195,9 +195,14 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
   }
   Instant deadline = kNever;
   state_.announced_bytes = 0;
+  const auto sync_forecast = context_.outbox.predict_slow_sync(now);
   for (const auto& connection : state_.connections) {
     state_.announced_bytes +=
         connection->update_announcements(now, get_round_trip_time(), deadline);
+    if (sync_forecast) {
+      state_.announced_bytes +=
+          connection->count_syncing_bytes(now, get_round_trip_time(), *sync_forecast, deadline);
+    }
   }
   if (state_.credit.forfeit_expired(now)) {
     writer_.request_status();
