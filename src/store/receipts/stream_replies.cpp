@@ -113,6 +113,7 @@ void StreamReplies::compact_replies(const IntervalSet& completed) {
       // A sequence gets one reply, so no other page begins with it.
       cache_.create_row(make_reply_key(stream_id_, range.begin), std::exchange(index_.recent, {}));
       index_.pages.push_back(std::exchange(range, {}));
+      row_.is_changed = true;
       size = 0;
     }
   }
