@@ -15,6 +15,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Sessions apart from connections](sessions-and-connections.md) | Current |
 | [The header and the handshake of wire version 4](version-4-header.md) | Current, and continued by [wire-version-5](wire-version-5.md) |
 | [Fenced receipts in the receiver](fenced-receipts.md) | Current |
+| [No store request before a hand-over](tags-without-a-commit.md) | Current |
 | [An outage of the store is no failure of a member](store-outages.md) | Current |
 | [The cost of a database restart, and of idle ownership checks](database-restarts.md) | Current |
 | [Gaps in outcomes, reports and order](ownership-gaps.md) | Current |
