@@ -106,6 +106,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | --- | --- |
 | [The receiver's I/O threads: ticks, output pacing and cache misses](receiver-threads.md) | Current |
 | [The sender: wake-ups per message](sender-wake-ups.md) | Current |
+| [The gateway: CPU of a durable message, and of a group](gateway-cpu.md) | Current |
 | [Small messages: locks, system calls and cache lines](small-messages.md) | Current |
 | [Message buffers: one best-fit arena](message-buffers.md) | Current |
 | [Admitting only into resident memory](resident-memory.md) | Current |
