@@ -35,6 +35,28 @@ succeeded. A single address may be a load balancer, so it gets such a handshake 
 An attach with alternatives was refused after 3 s. It waits for the running transaction and then for its own, so behind a replica that is 2 s late it
 was refused although it committed, and the next member repeated the work. The limit now grows by twice the time of the latest transaction.
 
+## Measurements
+
+`database-faults` at its full size, on real sockets with 32 cores, `--emulator-shards 4 --io-threads 1`, alternating. **All six runs are invalid**, and none had a violation.
+The host stole 52 to 81 s of CPU time in five of them. In the three new ones the emulator read up to 470 ms late, and in the three old ones the load generator was up to 453 ms late.
+The new commit also has the receipt log and other changes. Each cell is the worst-second p99 in ms, and the handshakes.
+
+| Commit | Pause of 1.5 s | Kill of 3 s | Promotion | Most sessions |
+| --- | --- | --- | --- | --- |
+| `a272d4ff` | 6,952; 4,744 | Overlaps the next; 19,329 | 25,276; 187 | 62 |
+| `47b1cf9c` | 6,956; 0 | 12,625; 1,269 | 15,922; 751 | 50 |
+| `a272d4ff` | 6,681; 4,779 | Overlaps the next; 17,407 | 21,002; 361 | 57 |
+| `47b1cf9c` | 3,681; 1 | 4,911; 47 | 1,403; 42 | 46 |
+| `a272d4ff` | 7,302; 4,745 | Overlaps the next; 17,845 | 28,726; 45 | 60 |
+| `47b1cf9c` | 3,857; 0 | 7,613; 1,469 | 1,949; 9 | 48 |
+
+The target, the outage plus 1 s without a handshake, was missed. Why the emulator fell behind only with the new commit was not traced. One suspect was found
+by reading: from the first member's recovery until its own, each connection polled two members every 50 ms. It now polls only once a report could decide a move.
+That change has not been measured at this size.
+
+One valid run of `47b1cf9c` without the emulator (`--direct`, 200 gateways, 2,400 messages/s, a busy host) gave 1,626, 4,047 and 1,446 ms for outages of 1,513, 3,422 and 528 ms,
+with 1, 12 and 14 handshakes.
+
 ## The connection pool
 
 The pool had one connection for each concurrent caller: up to four for each I/O thread, and 136 for a group of eight during a fault. It now has two for each

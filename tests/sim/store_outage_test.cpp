@@ -103,6 +103,24 @@ TEST_F(StoreOutage, MembersThatRecoverAtDifferentTimesKeepTheirConnections) {
   expect_no_move();
 }
 
+TEST_F(StoreOutage, SendersDoNotPollWhileTheMembersRecover) {
+  const auto count_packets = [&] {
+    std::uint64_t count = 0;
+    for (ObservedReceiver& receiver : world_->get_receivers()) {
+      count += receiver.get_host().collect_statistics().packets_received;
+    }
+    return count;
+  };
+  start_world();
+  set_all_hung(true);
+  world_->run_for(3s);
+  const std::uint64_t packet_count = count_packets();
+  set_hung(0, false);
+  world_->run_for(1500ms);
+  EXPECT_LE(count_packets() - packet_count, 3 * kGatewayCount * kMemberCount);
+  set_all_hung(false);
+}
+
 TEST_F(StoreOutage, GatewaysThatStartDuringAnOutageMakeOneHandshakeForEachMember) {
   world_.emplace(config_);
   set_refusing(true);

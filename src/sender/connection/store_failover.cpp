@@ -23,9 +23,7 @@ StoreFailover::Decision StoreFailover::update_state(Instant now, std::size_t own
   }
   finish_probe(now, own_index);
   if (const std::optional<std::size_t> index = find_candidate(own_index)) {
-    return is_proved_better(*index, own)
-               ? Decision{.target_index = index}
-               : Decision{.deadline = poll_reports(now, own_index, *index)};
+    return compare_stores(now, own_index, *index);
   }
   if (other_host_time_) {
     return own.get_end_time() >= *other_host_time_ + kMinAdvantage
@@ -56,13 +54,21 @@ std::optional<std::size_t> StoreFailover::find_candidate(std::size_t own_index) 
   return std::nullopt;
 }
 
-bool StoreFailover::is_proved_better(std::size_t index, const StoreMonitor& own) const {
+StoreFailover::Decision StoreFailover::compare_stores(Instant now, std::size_t own_index,
+                                                      std::size_t index) {
+  const StoreMonitor& own = endpoints_[own_index]->get_store_monitor();
   const StoreMonitor& other = endpoints_[index]->get_store_monitor();
+  if (other.get_begin_time() == kNever) {
+    return {.deadline = poll_reports(now, own_index, index)};
+  }
   const Duration advantage =
       other.get_recovery_time() > own.get_begin_time() ? kStoreRecoverySpread : kMinAdvantage;
-  // The own receiver must have failed during all of that time.
-  return other.get_working_time(own.get_begin_time()) >= advantage &&
-         own.get_end_time() >= std::max(own.get_begin_time(), other.get_begin_time()) + advantage;
+  const Instant proof_time = std::max(own.get_begin_time(), other.get_begin_time()) + advantage;
+  if (std::min(own.get_end_time(), other.get_end_time()) >= proof_time) {
+    return {.target_index = index};
+  }
+  // No earlier report can decide, and polls would add load while the receivers recover.
+  return {.deadline = now < proof_time ? proof_time : poll_reports(now, own_index, index)};
 }
 
 Instant StoreFailover::poll_reports(Instant now, std::size_t own_index, std::size_t index) {

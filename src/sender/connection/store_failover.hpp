@@ -37,8 +37,8 @@ class StoreFailover {
   /// Returns the first other receiver that answers and reports no failure. Taking the one whose
   /// proof arrives first would send all connections of a member to the same one.
   std::optional<std::size_t> find_candidate(std::size_t own_index) const;
-  /// Returns whether the receiver with `index` has proved that its store is the better one.
-  bool is_proved_better(std::size_t index, const StoreMonitor& own) const;
+  /// Selects the receiver with `index` once it has proved that its store is the better one.
+  Decision compare_stores(Instant now, std::size_t own_index, std::size_t index);
   /// Asks the own receiver and the one with `index` for fresh reports.
   Instant poll_reports(Instant now, std::size_t own_index, std::size_t index);
   void finish_probe(Instant now, std::size_t own_index);

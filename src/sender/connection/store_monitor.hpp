@@ -33,11 +33,6 @@ class StoreMonitor {
   /// The store was in that state at least from the first time to the second.
   Instant get_begin_time() const { return begin_time_; }
   Instant get_end_time() const { return end_time_; }
-  /// Returns for how long after `since` the store has provably worked without an interruption.
-  Duration get_working_time(Instant since) const {
-    const Instant begin_time = std::max(since, begin_time_);
-    return !has_failed_ && end_time_ > begin_time ? end_time_ - begin_time : Duration();
-  }
   /// Returns when the session heard of the end of its latest outage: kNever during an outage, and
   /// Instant::min() before the first.
   Instant get_recovery_time() const { return recovery_time_; }
