@@ -60,8 +60,8 @@ set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-    "libfmt-dev, libipsec-mb-dev, libisal-dev, libmnl-dev, libpq-dev, libsqlite3-dev, \
-libssl-dev, prometheus-cpp-dev")
+    "libfmt-dev, libipsec-mb-dev, libisal-dev, liblz4-dev, libmnl-dev, libpq-dev, libsqlite3-dev, \
+libzstd-dev, libssl-dev, prometheus-cpp-dev")
 set(CPACK_PACKAGE_DESCRIPTION
     "The shared and static libraries, the C++ and C headers, and the pullwire command.")
 include(CPack)

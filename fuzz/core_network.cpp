@@ -3,6 +3,7 @@
 #include "lab/fake_crypto/checksum_protector.hpp"
 #include "lab/fake_disk/fake_disk.hpp"
 #include "path/packet_builder.hpp"
+#include "receiver/delivery/decompression.hpp"
 #include "store/backends/memory_receipts.hpp"
 #include "store/outbox/directory_outbox.hpp"
 
@@ -327,6 +328,8 @@ void CoreNetwork::run_receiving_application() {
   DeliveryList settled;
   std::vector<Event> events;
   queue.pop_deliveries(now_, {queue.begin_receive(), SIZE_MAX}, deliveries);
+  PayloadCodec codec;
+  settled = decompress_deliveries(codec, queue.get_traits(), deliveries);
   queue.take_output(settled, events);
   receiver_->get_shard(0).handle_settlements(now_, settled);
   for (auto& delivery : deliveries) {

@@ -26,7 +26,8 @@ void write_frames(ByteWriter& writer, const std::vector<Frame>& frames) {
 void write_packet(ByteWriter& writer, const SenderPacket& packet) {
   for (const DataFrame& frame : packet.data) {
     PW_CHECK(frame.offset + frame.bytes.size() <= frame.message_size);
-    PW_CHECK(frame.message_size <= kMaxEncodedMessageSize && frame.unordered_run <= frame.sequence);
+    PW_CHECK(std::uint64_t{frame.message_size} + frame.saved_size <= kMaxEncodedMessageSize &&
+             frame.unordered_run <= frame.sequence);
     PW_CHECK(frame.extensions.empty() || frame.offset == 0);
     write_frame(writer, ConnectionFrame{frame.connection_id});
     write_frame(writer, frame);

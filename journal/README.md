@@ -110,6 +110,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Small messages: locks, system calls and cache lines](small-messages.md) | Current |
 | [Message buffers: one best-fit arena](message-buffers.md) | Current |
 | [Admitting only into resident memory](resident-memory.md) | Current |
+| [Compression](compression.md) | Current |
 | [AF_XDP: measured, and not adopted](af-xdp.md) | Current: not adopted |
 
 ## Bindings, the command and operations

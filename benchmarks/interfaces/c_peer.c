@@ -50,10 +50,13 @@ static void count_completion(void* delivered_count, pullwire_completion* complet
   pullwire_completion_acknowledge(completion);
 }
 
-static int run_sender(const pullwire_credentials* credentials, size_t size, const char* address,
-                      int seconds) {
-  const pullwire_sender_options options = {
-      .struct_size = sizeof options, .credentials = credentials, .outbox_in_memory = true};
+static int run_sender(const pullwire_credentials* credentials, size_t size, char** arguments) {
+  const char* address = arguments[0];
+  const int seconds = atoi(arguments[1]);
+  const pullwire_sender_options options = {.struct_size = sizeof options,
+                                           .credentials = credentials,
+                                           .outbox_in_memory = true,
+                                           .compression = strtoul(arguments[2], NULL, 10)};
   const pullwire_connect_options target = {
       .struct_size = sizeof target, .name = "receiver", .addresses = &address, .address_count = 1};
   pullwire_sender* sender = NULL;
@@ -62,7 +65,11 @@ static int run_sender(const pullwire_credentials* credentials, size_t size, cons
       pullwire_sender_connect(sender, &target, &connection) != PULLWIRE_OK) {
     return 1;
   }
-  char* payload = memset(malloc(size), 'x', size);
+  char* payload = malloc(size);
+  if (fread(payload, 1, size, stdin) != size) {
+    free(payload);
+    return 1;
+  }
   uint64_t delivered_count = 0;
   for (const double end = read_seconds() + seconds; read_seconds() < end;) {
     while (pullwire_connection_try_send(connection, payload, size, NULL, NULL) == PULLWIRE_OK) {
@@ -78,15 +85,14 @@ static int run_sender(const pullwire_credentials* credentials, size_t size, cons
 
 int main(int argument_count, char** arguments) {
   pullwire_credentials* credentials = NULL;
-  if ((argument_count != 5 && argument_count != 7) ||
+  if ((argument_count != 5 && argument_count != 8) ||
       pullwire_credentials_load_files(arguments[1], arguments[2], arguments[3], NULL,
                                       &credentials) != PULLWIRE_OK) {
     return 2;
   }
   const size_t size = strtoul(arguments[4], NULL, 10);
-  const int status = argument_count == 5
-                         ? run_receiver(credentials, size)
-                         : run_sender(credentials, size, arguments[5], atoi(arguments[6]));
+  const int status = argument_count == 5 ? run_receiver(credentials, size)
+                                         : run_sender(credentials, size, arguments + 5);
   pullwire_credentials_free(credentials);
   return status;
 }

@@ -2,13 +2,15 @@
 """Times one connection over loopback through each interface, alternating them.
 
 A peer program takes CERTIFICATE PRIVATE_KEY AUTHORITY SIZE and receives, after printing its
-address. With ADDRESS SECONDS appended it sends, and prints how many messages were delivered.
+address. With ADDRESS SECONDS CODEC_INDEX appended it sends its standard input repeatedly, and
+prints how many messages were delivered.
 """
 
 import argparse
 import functools
 import json
 import os
+import random
 import statistics
 import subprocess
 import sys
@@ -17,6 +19,22 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 
 Arguments = Sequence[str | Path]
+CODECS = ["none", "lz4", "zstd"]
+
+
+@functools.cache
+def make_payload(size: int) -> bytes:
+    """Returns payment records that end with "x", which the receivers check."""
+    generator = random.Random(size)
+    text = bytearray()
+    while len(text) < size:
+        text += (
+            f"<CdtTrfTxInf><PmtId><EndToEndId>{generator.getrandbits(64):016X}</EndToEndId></PmtId>"
+            f'<IntrBkSttlmAmt Ccy="EUR">{generator.uniform(1, 5000):.2f}</IntrBkSttlmAmt>'
+            f"<CdtrAcct><Id><IBAN>DE{generator.randrange(10**20):020}</IBAN></Id></CdtrAcct>"
+            "</CdtTrfTxInf>"
+        ).encode()
+    return bytes(text[: size - 1]) + b"x"
 
 
 class Benchmark:
@@ -34,32 +52,34 @@ class Benchmark:
         kinds = ("certificate", "private_key", "authority")
         return [self.directory / name / f"{kind}.pem" for kind in kinds]
 
-    def measure_peers(self, sender: Arguments, receiver: Arguments, size: int) -> float:
+    def measure_peers(self, sender: Arguments, receiver: Arguments, size: int, codec: str) -> float:
         receiver = [*receiver, *self.list_credentials("receiver"), str(size)]
         with subprocess.Popen(receiver, stdout=subprocess.PIPE, text=True) as process:
             try:
                 assert process.stdout
                 target = [process.stdout.readline().strip(), str(self.seconds)]
+                target.append(str(CODECS.index(codec)))
                 sender = [*sender, *self.list_credentials("sender"), str(size), *target]
-                count = int(subprocess.check_output(sender))
+                count = int(subprocess.check_output(sender, input=make_payload(size)))
                 if process.poll() is not None:
                     sys.exit("the receiver failed")
                 return count / self.seconds
             finally:
                 process.kill()
 
-    def measure_bench(self, size: int) -> float:
+    def measure_bench(self, size: int, codec: str) -> float:
         options = [f"--size={size}", f"--duration={self.seconds}", "--io-threads=1", "--json"]
+        options.append(f"--compression={codec}")
         return float(json.loads(self.run_command("bench", *options))["messages_per_second"])
 
-    def measure_files(self, size: int) -> float:
+    def measure_files(self, size: int, codec: str) -> float:
         """Returns files per second from `send` into a directory, with its syncs."""
         with tempfile.TemporaryDirectory(dir=self.directory) as name:
             source, inbox = Path(name, "source"), Path(name, "inbox")
             source.mkdir()
             count = min(4000, 2**28 // size)
             for index in range(count):
-                (source / str(index)).write_bytes(b"x" * size)
+                (source / str(index)).write_bytes(make_payload(size))
             receive = [f"--credentials={self.directory}/receiver", f"--directory={inbox}"]
             receive += ["--listen=127.0.0.1:0", "--link-rate=100gbit", "--io-threads=1", "--json"]
             with subprocess.Popen(
@@ -70,6 +90,7 @@ class Benchmark:
                     address = json.loads(process.stdout.readline())["addresses"][0]
                     with subprocess.Popen(["cat"], stdin=process.stdout, stdout=subprocess.DEVNULL):
                         send = [f"--credentials={self.directory}/sender", f"--to={address}"]
+                        send.append(f"--compression={codec}")
                         try:
                             output = self.run_command(
                                 "send", *send, "--receiver-name=receiver", "--json", source
@@ -81,7 +102,9 @@ class Benchmark:
             return count / float(json.loads(output.splitlines()[-1])["seconds"])
 
 
-def list_rows(benchmark: Benchmark, build_directory: Path) -> dict[str, Callable[[int], float]]:
+def list_rows(
+    benchmark: Benchmark, build_directory: Path
+) -> dict[str, Callable[[int, str], float]]:
     cpp = [build_directory / "bin/interface-peer-cpp"]
     c = [build_directory / "bin/interface-peer-c"]
     python = [sys.executable, str(Path(__file__).with_name("python_peer.py"))]
@@ -93,7 +116,7 @@ def list_rows(benchmark: Benchmark, build_directory: Path) -> dict[str, Callable
         "Python sender": ([*python, "blocking"], cpp),
         "asyncio sender": ([*python, "asyncio"], cpp),
     }
-    rows: dict[str, Callable[[int], float]] = {
+    rows: dict[str, Callable[[int, str], float]] = {
         name: functools.partial(benchmark.measure_peers, *pair) for name, pair in pairs.items()
     }
     return rows | {"bench": benchmark.measure_bench, "send and receive": benchmark.measure_files}
@@ -106,21 +129,23 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--sizes", type=int, nargs="+", default=[2048, 4 * 2**20])
     parser.add_argument("--only", nargs="+", help="row names")
+    parser.add_argument("--codecs", nargs="+", choices=CODECS, default=["none"])
     options = parser.parse_args()
     os.environ["PYTHONPATH"] = str(options.build / "python")
-    print("| Size | Interface | Messages/s | Range | MB/s |\n| --- | --- | --- | --- | --- |")
+    print("| Size | Interface | Codec | Messages/s | Range | MB/s |\n" + "| --- " * 6 + "|")
     with tempfile.TemporaryDirectory() as directory:
         rows = list_rows(Benchmark(options.build, Path(directory), options.seconds), options.build)
-        names = options.only or list(rows)
+        cases = [(name, codec) for name in options.only or rows for codec in options.codecs]
         for size in options.sizes:
-            samples: dict[str, list[float]] = {name: [] for name in names}
+            samples: dict[tuple[str, str], list[float]] = {case: [] for case in cases}
             for index in range(options.repeats):
-                for name in names[::-1] if index % 2 else names:
-                    samples[name].append(rows[name](size))
-            for name, rates in samples.items():
+                for name, codec in cases[::-1] if index % 2 else cases:
+                    samples[name, codec].append(rows[name](size, codec))
+            for (name, codec), rates in samples.items():
                 median = statistics.median(rates)
                 spread = f"{min(rates):,.0f} to {max(rates):,.0f}"
-                print(f"| {size} | {name} | {median:,.0f} | {spread} | {median*size/1e6:,.0f} |")
+                figures = f"{median:,.0f} | {spread} | {median*size/1e6:,.0f}"
+                print(f"| {size} | {name} | {codec} | {figures} |")
 
 
 if __name__ == "__main__":

@@ -25,10 +25,13 @@ int run_receiver(const Credentials& credentials, std::size_t size) {
   }
 }
 
-int run_sender(const Credentials& credentials, std::size_t size, const char* address, int seconds) {
-  Sender sender = *Sender::open({.credentials = credentials, .outbox = Outbox::in_memory()});
+int run_sender(const Credentials& credentials, std::size_t size, const char* address, int seconds,
+               Compression compression) {
+  Sender sender = *Sender::open(
+      {.credentials = credentials, .outbox = Outbox::in_memory(), .compression = compression});
   Connection connection = *sender.connect({.name = "receiver", .addresses = {address}});
-  const std::vector payload(size, std::byte{'x'});
+  std::vector<std::byte> payload(size);
+  std::cin.read(reinterpret_cast<char*>(payload.data()), std::ssize(payload));
   std::uint64_t delivered_count = 0;
   const auto end = Clock::now() + std::chrono::seconds(seconds);
   while (Clock::now() < end) {
@@ -47,7 +50,7 @@ int run_sender(const Credentials& credentials, std::size_t size, const char* add
 }  // namespace pullwire
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 5 && argument_count != 7) {
+  if (argument_count != 5 && argument_count != 8) {
     return 2;
   }
   const auto credentials =
@@ -55,5 +58,6 @@ int main(int argument_count, char** arguments) {
   const std::size_t size = std::stoul(arguments[4]);
   return argument_count == 5
              ? pullwire::run_receiver(credentials, size)
-             : pullwire::run_sender(credentials, size, arguments[5], std::stoi(arguments[6]));
+             : pullwire::run_sender(credentials, size, arguments[5], std::stoi(arguments[6]),
+                                    static_cast<pullwire::Compression>(std::stoi(arguments[7])));
 }

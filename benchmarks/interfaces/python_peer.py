@@ -73,8 +73,9 @@ def main() -> None:
     credentials = pullwire.Credentials.load_files(certificate, private_key, authority)
     if not target:
         run_receiver(credentials, mode == "asyncio", int(size))
-    sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY)
-    arguments = (sender, target[0], b"x" * int(size), int(target[1]))
+    compression = list(pullwire.Compression)[int(target[2])]
+    sender = pullwire.Sender(credentials, outbox=pullwire.IN_MEMORY, compression=compression)
+    arguments = (sender, target[0], sys.stdin.buffer.read(), int(target[1]))
     print(asyncio.run(send_async(*arguments)) if mode == "asyncio" else send_blocking(*arguments))
 
 

@@ -47,6 +47,12 @@ struct SenderOptions {
   /// Without it, a route whose UDP is blocked, throttled or too small also gets a TCP path.
   bool udp_only = false;
   AuditOptions audit;
+  /// Compresses each payload in `send`, unless it does not shrink. Receivers need no setting.
+  /// Payment batches shrink 2 to 3 times with lz4, which saves CPU time at both ends, and 3 to 5
+  /// times with zstd, which suits narrow links. It is off because a message's size is visible on
+  /// the network: whoever can put text into a message can use that size to guess the rest. Turn it
+  /// on if no message mixes one party's text with another's secrets. See journal/compression.md.
+  Compression compression = Compression::none;
 };
 
 struct ReceiverAddress {

@@ -51,6 +51,11 @@ inline constexpr std::uint32_t kRejectedTooLarge = UINT32_MAX;
 inline constexpr std::uint32_t kRejectedTooManyDeliveries = UINT32_MAX - 1;
 /// The rejection code of a message with a `must_understand` header that its receiver does not know.
 inline constexpr std::uint32_t kRejectedUnknownHeader = UINT32_MAX - 2;
+/// The rejection code of a compressed message that does not expand to its stated size.
+inline constexpr std::uint32_t kRejectedMalformed = UINT32_MAX - 3;
+
+/// See SenderOptions::compression. The values are stored and must not change.
+enum class Compression : std::uint8_t { none = 0, lz4 = 1, zstd = 2 };
 
 /// The bounds on one message's headers, and on the bytes of their names and values together.
 inline constexpr std::size_t kMaxHeaderCount = 16;

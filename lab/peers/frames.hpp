@@ -20,6 +20,8 @@ struct ChunkHeader {
   std::uint32_t skipped_from = std::numeric_limits<std::uint32_t>::max();
   /// The message was transmitted on a connection that has failed, so it may have been handed over.
   std::uint32_t is_resent = 0;
+  /// The original size minus `message_size`; 0 unless the message is compressed.
+  std::uint32_t saved_size = 0;
 };
 
 inline constexpr std::uint32_t kMaxChunkLength = kMaxRecordSize - sizeof(ChunkHeader);

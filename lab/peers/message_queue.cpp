@@ -4,11 +4,13 @@
 
 namespace pullwire::lab {
 
-bool MessageQueue::push_message(std::uint32_t index, const SharedPayload& payload) {
-  if (total_bytes_ + payload.bytes.size() > capacity_bytes_ && !messages_.empty()) {
+bool MessageQueue::push_message(std::uint32_t index, const SharedPayload& payload,
+                                std::uint32_t saved_size) {
+  if (!has_room(payload.bytes.size())) {
     return false;
   }
-  const Entry& entry = messages_.emplace_hint(messages_.end(), index, Entry{payload})->second;
+  const Entry& entry =
+      messages_.emplace_hint(messages_.end(), index, Entry{payload, saved_size})->second;
   unsent_.insert(get_priority(index, entry));
   total_bytes_ += entry.get_size();
   unsent_bytes_ += entry.get_size();
@@ -63,6 +65,7 @@ ChunkHeader MessageQueue::complete_header(ChunkHeader chunk) const {
   const auto entry = messages_.find(chunk.index);
   chunk.skipped_from = entry == messages_.begin() ? 0 : std::prev(entry)->first + 1;
   chunk.is_resent = entry->second.is_resent ? 1 : 0;
+  chunk.saved_size = entry->second.saved_size;
   return chunk;
 }
 

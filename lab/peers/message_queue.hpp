@@ -16,8 +16,12 @@ class MessageQueue {
   MessageQueue(bool is_ordered, std::uint64_t capacity_bytes)
       : is_ordered_(is_ordered), capacity_bytes_(capacity_bytes) {}
 
-  /// Returns false if the message does not fit.
-  bool push_message(std::uint32_t index, const SharedPayload& payload);
+  bool has_room(std::size_t size) const {
+    return total_bytes_ + size <= capacity_bytes_ || messages_.empty();
+  }
+  /// Returns false if the message does not fit. `saved_size` is as in ChunkHeader.
+  bool push_message(std::uint32_t index, const SharedPayload& payload,
+                    std::uint32_t saved_size = 0);
   /// Forgets an acknowledged message. Returns false if it was not there.
   bool erase_message(std::uint32_t index);
   bool contains_message(std::uint32_t index) const { return messages_.contains(index); }
@@ -28,7 +32,7 @@ class MessageQueue {
   std::optional<ChunkHeader> peek_chunk() const;
   void pop_chunk();
   /// These two require that the chunk's message is in the queue.
-  /// Returns `chunk` with the current `skipped_from` and `is_resent`.
+  /// Returns `chunk` with the current `skipped_from`, `is_resent` and `saved_size`.
   ChunkHeader complete_header(ChunkHeader chunk) const;
   std::span<const std::byte> get_bytes(const ChunkHeader& chunk) const;
   /// Returns the unsent bytes that the receiver may need together with the next chunk: all of them
@@ -38,6 +42,7 @@ class MessageQueue {
  private:
   struct Entry {
     SharedPayload payload;
+    std::uint32_t saved_size = 0;
     std::uint32_t sent_bytes = 0;
     bool is_resent = false;
 

@@ -28,7 +28,8 @@ std::optional<std::span<std::byte>> Reassembler::locate_chunk(const ChunkHeader&
   AssembledMessage& message = entry->second.message;
   if (is_new) {
     message = {chunk.index, chunk.message_size,
-               std::make_unique_for_overwrite<std::byte[]>(chunk.message_size)};
+               std::make_unique_for_overwrite<std::byte[]>(chunk.message_size + chunk.saved_size),
+               false, chunk.saved_size};
     reserved_bytes_ += message.size;
   } else if (message.size != chunk.message_size) {
     return std::nullopt;

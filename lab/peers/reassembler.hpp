@@ -15,8 +15,10 @@ struct AssembledMessage {
   std::uint32_t size = 0;
   std::unique_ptr<std::byte[]> bytes;
   bool is_resent = false;
+  /// As in ChunkHeader. `bytes` has room for the original, and `size` is what arrives.
+  std::uint32_t saved_size = 0;
 
-  std::span<std::byte> get_payload() const { return {bytes.get(), size}; }
+  std::span<std::byte> get_payload() const { return {bytes.get(), size + saved_size}; }
 };
 
 class Reassembler {

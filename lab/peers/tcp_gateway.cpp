@@ -6,6 +6,7 @@
 #include "lab/peers/chunk_scheduler.hpp"
 #include "lab/peers/tcp_transport.hpp"
 #include "runtime/net/socket_address.hpp"
+#include "wire/compression.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -26,17 +27,25 @@ constexpr std::uint32_t kUnsentLimitWithoutRate = 1_MiB;
 
 class TcpGateway final : public GatewayTransport {
  public:
-  explicit TcpGateway(std::vector<ChunkScheduler> schedulers)
-      : schedulers_(std::move(schedulers)), is_connected_(schedulers_.size()), scratch_(16_KiB) {}
+  TcpGateway(std::vector<ChunkScheduler> schedulers, Compression compression)
+      : compression_(compression),
+        schedulers_(std::move(schedulers)),
+        is_connected_(schedulers_.size()),
+        scratch_(16_KiB) {}
 
   /// `flush_sends` opens the connections, as it does after a failure.
   Status connect_all() override { return {}; }
 
   Status try_send(std::uint32_t aggregator, std::uint32_t index,
                   const SharedPayload& payload) override {
-    if (!schedulers_[aggregator].get_queue().push_message(index, payload)) {
+    MessageQueue& queue = schedulers_[aggregator].get_queue();
+    if (!queue.has_room(payload.bytes.size())) {
       return Error{ErrorCode::would_block, "buffer is full"};
     }
+    const SharedPayload stored =
+        codec_.compress_payload(compression_, payload.bytes).value_or(payload);
+    queue.push_message(index, stored,
+                       static_cast<std::uint32_t>(payload.bytes.size() - stored.bytes.size()));
     return {};
   }
 
@@ -88,6 +97,8 @@ class TcpGateway final : public GatewayTransport {
     }
   }
 
+  const Compression compression_;
+  PayloadCodec codec_;
   /// By aggregator.
   std::vector<ChunkScheduler> schedulers_;
   std::vector<bool> is_connected_;
@@ -173,7 +184,8 @@ Result<std::unique_ptr<GatewayTransport>> open_tcp_gateway(const RunContext& con
     }
     schedulers.push_back(*std::move(scheduler));
   }
-  return {std::make_unique<TcpGateway>(std::move(schedulers))};
+  return {
+      std::make_unique<TcpGateway>(std::move(schedulers), context.get_scenario().load.compression)};
 }
 
 }  // namespace pullwire::lab

@@ -200,7 +200,8 @@ void TcpWorker::read_chunks(Connection& connection) {
 }
 
 bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeader& chunk) {
-  if (chunk.message_size > max_message_size_ || chunk.length > kMaxChunkLength ||
+  if (std::uint64_t{chunk.message_size} + chunk.saved_size > max_message_size_ ||
+      chunk.length > kMaxChunkLength ||
       std::uint64_t{chunk.offset} + chunk.length > chunk.message_size) {
     return false;
   }
@@ -221,6 +222,10 @@ bool TcpWorker::read_chunk(TlsStream& stream, Session& session, const ChunkHeade
     queue_ack(session, *ack);
   }
   while (auto message = session.reassembler.pop_message()) {
+    if (message->saved_size != 0 &&
+        !codec_.decompress_in_place(message->get_payload(), message->saved_size, false)) {
+      return false;
+    }
     const bool is_resent = message->is_resent;
     hand_over_message(session, *std::move(message), is_resent);
   }

@@ -11,6 +11,7 @@
 #include "lab/load/aggregator_application.hpp"
 #include "lab/peers/reassembler.hpp"
 #include "lab/peers/tls_stream.hpp"
+#include "wire/compression.hpp"
 
 namespace pullwire::lab {
 
@@ -92,6 +93,7 @@ class TcpWorker {
   ConsumerQueue<HeldMessage> queue_;
   std::vector<std::byte> scratch_;
   std::vector<std::byte> discarded_;
+  PayloadCodec codec_;
 
   /// Of the messages in `queue_`.
   std::uint64_t held_bytes_ = 0;

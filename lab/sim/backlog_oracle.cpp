@@ -36,8 +36,7 @@ ConnectionStatistics BacklogOracle::compute_backlog(std::uint32_t sender,
     }
     ++backlog.pending_messages;
     backlog.pending_bytes += message.size;
-    backlog.pending_bytes +=
-        message.headers.empty() ? 0 : append_headers({}, message.headers)->bytes.size();
+    backlog.pending_bytes += get_block_size(message.headers);
     backlog.oldest_unconfirmed_age =
         std::max(backlog.oldest_unconfirmed_age,
                  world_.get_environment().get_elapsed() - message.accept_time);

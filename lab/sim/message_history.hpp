@@ -45,6 +45,10 @@ struct MessageHistory {
 
   std::vector<Header> headers;
   std::optional<Duration> expiry_time;
+  /// As in DataFrame.
+  std::uint32_t saved_size = 0;
+  /// Whether it expands to less than its stated size.
+  bool is_malformed = false;
   bool was_cancelled = false;
 
   std::uint32_t handed_count = 0;
@@ -84,9 +88,14 @@ struct MessageHistory {
   std::optional<std::uint32_t> outcome_sender;
   Cancellation cancellation = Cancellation::none;
 
+  std::uint32_t get_stored_size() const { return size - saved_size; }
   /// Whether a receiver may refuse it without a hand-over.
-  bool is_refusable() const {
-    return std::ranges::count(headers, kNewerHeader, &Header::name) != 0;
+  bool is_refusable() const { return is_malformed || is_refusable(kRejectedUnknownHeader); }
+  bool is_refusable(std::uint32_t rejection_code) const {
+    return rejection_code == kRejectedMalformed
+               ? is_malformed
+               : rejection_code == kRejectedUnknownHeader &&
+                     std::ranges::count(headers, kNewerHeader, &Header::name) != 0;
   }
   bool is_withdrawn(Duration now) const {
     return was_cancelled || now >= expiry_time.value_or(Duration::max());

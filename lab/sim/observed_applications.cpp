@@ -45,8 +45,20 @@ void ObservedSender::submit_backlog(Connection& connection) {
     const PlannedMessage message = connection.backlog.front();
     const Tag tag = oracle_.get_next_tag();
     SharedPayload payload = payloads_.get_payload(make_payload_key(tag), message.size);
+    bool is_malformed = false;
+    if (payloads_.is_compressible() && message.size != 0) {
+      lab::SeededRandom random(tag, {0, 2});
+      const bool is_truncated = random.draw_chance(0.05);
+      if (auto compressed = environment_.get_codec().compress_payload(
+              static_cast<Compression>(random.draw_below(3)),
+              payload.bytes.first(message.size - (is_truncated ? 1 : 0)))) {
+        payload = *std::move(compressed);
+        is_malformed = is_truncated;
+      }
+    }
+    const auto saved_size = static_cast<std::uint32_t>(message.size - payload.bytes.size());
     if (!message.headers.empty()) {
-      payload = *append_headers(payload.bytes, message.headers);
+      payload = append_headers(payload.bytes, message.headers);
     }
     SendOptions options{.tag = message.batch_number.value_or(tag),
                         .ordered = message.is_ordered,
@@ -57,7 +69,7 @@ void ObservedSender::submit_backlog(Connection& connection) {
       expiry_time = environment_.get_elapsed() + *message.lifetime - 1us;
     }
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), message.aggregator, std::move(payload), options);
+        host_.read_clock(), message.aggregator, std::move(payload), options, saved_size);
     if (!id) {
       connection.is_blocked = true;
       if (id.error().code != ErrorCode::would_block && id.error().code != ErrorCode::closed) {
@@ -75,7 +87,9 @@ void ObservedSender::submit_backlog(Connection& connection) {
                                .id = *id,
                                .batch_number = options.tag,
                                .headers = message.headers,
-                               .expiry_time = expiry_time});
+                               .expiry_time = expiry_time,
+                               .saved_size = saved_size,
+                               .is_malformed = is_malformed});
     if (message.cancel_delay) {
       schedule_cancellation(tag, *message.cancel_delay);
     }
@@ -299,7 +313,8 @@ void ObservedReceiver::receive_batch() {
       environment_.report_violation(
           fmt::format("P2: handed over more than a second after its expiry (tag {})", tag));
     }
-    if (!payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
+    if (oracle_.get_messages()[tag].is_malformed ||
+        !payloads_.is_payload_of(make_payload_key(tag), oracle_.get_messages()[tag].size,
                                  delivery->get_payload()) ||
         delivery->get_headers() != oracle_.get_messages()[tag].headers) {
       environment_.report_violation(fmt::format("P1: the payload differs (tag {})", tag));

@@ -16,6 +16,20 @@ class PayloadSource {
   explicit PayloadSource(std::uint32_t max_size, lab::PayloadKind kind = lab::PayloadKind::random)
       : kind_(kind), buffer_(lab::generate_payload(1, {}, max_size + kOffsetCount)) {}
 
+  /// Makes the random payloads shrink by factors from 1 to over 1,000. Call it before any other.
+  void make_compressible() {
+    const auto bytes =
+        std::make_shared<std::vector<std::byte>>(buffer_.bytes.begin(), buffer_.bytes.end());
+    for (std::size_t offset = kOffsetCount / 8; offset < bytes->size(); ++offset) {
+      if (offset % (offset < kOffsetCount / 2 ? 16 : offset < kOffsetCount ? 512 : 16'384) > 3) {
+        (*bytes)[offset] = {};
+      }
+    }
+    buffer_ = {*bytes, bytes};
+    is_compressible_ = true;
+  }
+  bool is_compressible() const { return is_compressible_; }
+
   SharedPayload get_payload(lab::MessageKey key, std::uint32_t size) const {
     return kind_ == lab::PayloadKind::random ? SharedPayload{get_bytes(key, size), buffer_.owner}
                                              : lab::generate_payload(1, key, size, kind_);
@@ -40,6 +54,7 @@ class PayloadSource {
 
   lab::PayloadKind kind_;
   SharedPayload buffer_;
+  bool is_compressible_ = false;
 };
 
 }  // namespace pullwire::sim

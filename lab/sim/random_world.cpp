@@ -157,6 +157,13 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
   return scenario;
 }
 
+/// No seed that is kept as a test without compression is in these ranges.
+bool has_compression(std::uint64_t seed) {
+  const std::uint64_t index = seed % 1000;
+  return (index >= 304 && index < 338) || (index >= 354 && index < 380) ||
+         (index >= 640 && index < 677) || (index >= 770 && index < 811);
+}
+
 }  // namespace
 
 Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario) {
@@ -197,7 +204,8 @@ WorldConfig draw_world_config(std::uint64_t seed) {
                                           ReceiptMode::directory, ReceiptMode::database,
                                           ReceiptMode::transaction, ReceiptMode::transaction}),
       .has_one_database = random.draw_chance(0.6),
-      .has_clone_host = random.draw_chance(0.2)};
+      .has_clone_host = random.draw_chance(0.2),
+      .has_compression = has_compression(seed)};
   config.scenario = draw_scenario(random, config, seed);
   const lab::AggregatorSpec& aggregators = config.scenario.aggregators;
   config.deployment.has_mutual_standbys = config.receipt_mode >= ReceiptMode::database &&

@@ -107,7 +107,7 @@ void RevertOracle::check_outcome(std::uint32_t sender, const Completion::Data& c
       }
       break;
     case Outcome::rejected:
-      if (completion.rejection_code == kRejectedUnknownHeader && message.is_refusable()) {
+      if (message.is_refusable(completion.rejection_code)) {
         check_no_effect(tag, is_ended_by_close, is_transactional);
       } else if (completion.rejection_code == kRejectedTooManyDeliveries
                      ? !store.is_over_delivery_limit(message)

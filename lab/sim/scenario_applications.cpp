@@ -62,6 +62,7 @@ Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, Sender
     : environment_(environment),
       notice_(scenario.load.notice),
       is_ordered_(scenario.load.ordered),
+      compression_(scenario.load.compression),
       payloads_(ledger.get_payloads()),
       host_(environment, std::move(config), *this),
       thread_(host_.get_process(), {}, [this] { return submit_due_messages(); }),
@@ -150,9 +151,13 @@ Duration Gateway::submit_to_connection(std::uint32_t index) {
     if (Duration(record.due_ns) > now) {
       return Duration(record.due_ns);
     }
+    SharedPayload payload = payloads_.get_payload(record.key, record.size);
+    payload =
+        environment_.get_codec().compress_payload(compression_, payload.bytes).value_or(payload);
+    const auto saved_size = static_cast<std::uint32_t>(record.size - payload.bytes.size());
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), index, payloads_.get_payload(record.key, record.size),
-        {.tag = record.key.index, .ordered = is_ordered_});
+        host_.read_clock(), index, std::move(payload),
+        {.tag = record.key.index, .ordered = is_ordered_}, saved_size);
     if (!id) {
       if (id.error().code != ErrorCode::would_block) {
         environment_.report_violation("submit_message failed: " + id.error().message);

@@ -70,6 +70,7 @@ class Gateway final : public SenderApplication {
   Environment& environment_;
   Duration notice_;
   bool is_ordered_;
+  Compression compression_;
   const PayloadSource& payloads_;
   SenderHost host_;
   Thread thread_;

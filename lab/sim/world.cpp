@@ -49,6 +49,9 @@ World::World(WorldConfig config)
       payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
       oracle_(environment_, describe_senders(config_), list_store_indexes(config_)) {
   environment_.set_trace_level(config_.trace_level);
+  if (config_.has_compression) {
+    payloads_.make_compressible();
+  }
   create_stores();
   create_receivers();
   for (std::uint32_t gateway = 0; gateway < config_.scenario.gateways.size(); ++gateway) {

@@ -34,6 +34,8 @@ struct WorldConfig {
   /// If true, the last gateway has the name of gateway 0 and is not started.
   bool has_clone_host = false;
   TraceLevel trace_level = TraceLevel::none;
+  /// If true, each message has its own codec or none, and some are malformed.
+  bool has_compression = false;
 };
 
 /// The default is an empty disk.

@@ -9,6 +9,9 @@ namespace {
 // A fixed buffer, so that reporting a failed allocation allocates nothing.
 thread_local std::array<char, 1024> last_error{"no call has failed"};
 
+static_assert(PULLWIRE_REJECTED_MALFORMED == kRejectedMalformed);
+static_assert(PULLWIRE_COMPRESSION_LZ4 == static_cast<int>(Compression::lz4) &&
+              PULLWIRE_COMPRESSION_ZSTD == static_cast<int>(Compression::zstd));
 static_assert(PULLWIRE_REJECTED_TOO_LARGE == kRejectedTooLarge);
 static_assert(PULLWIRE_REJECTED_TOO_MANY_DELIVERIES == kRejectedTooManyDeliveries);
 static_assert(PULLWIRE_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument));

@@ -97,6 +97,11 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
   assign_if_set(options.max_message_size, source.max_message_size);
   options.audit.directory = read_optional_string(source.audit_directory);
   assign_if_set(options.audit.max_size, source.audit_max_size);
+  if (source.compression > PULLWIRE_COMPRESSION_ZSTD) {
+    throw std::invalid_argument("compression is " + std::to_string(source.compression) +
+                                "; expected a pullwire_compression");
+  }
+  options.compression = static_cast<Compression>(source.compression);
   return options;
 }
 

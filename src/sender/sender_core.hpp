@@ -60,9 +60,11 @@ class SenderCore {
   /// Returns the error that `submit_message` would return for `size` bytes. After
   /// `would_block`, EventKind::writable follows.
   Status check_capacity(std::uint32_t connection_index, std::uint64_t size);
-  /// If `options` has headers, `payload` is the result of `append_headers`.
+  /// If `options` has headers, `payload` is the result of `append_headers`. `saved_size` is as in
+  /// DataFrame. The original size must fit the limits, and the stored size is charged.
   Result<MessageId> submit_message(Instant now, std::uint32_t connection_index,
-                                   SharedPayload payload, const SendOptions& options);
+                                   SharedPayload payload, const SendOptions& options,
+                                   std::uint32_t saved_size = 0);
   /// Returns the index of the message's connection.
   Result<std::uint32_t> cancel_message(Instant now, const MessageId& id);
   void announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,

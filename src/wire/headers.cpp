@@ -23,6 +23,8 @@ bool is_reserved(const Header& header) {
   return header.name.starts_with(kReservedPrefix);
 }
 
+}  // namespace
+
 Status validate_headers(std::span<const Header> headers) {
   const auto make_error = [](std::string text) {
     return Error{ErrorCode::invalid_argument, std::move(text)};
@@ -54,8 +56,6 @@ Status validate_headers(std::span<const Header> headers) {
   return {};
 }
 
-}  // namespace
-
 Status validate_header_name(std::string_view parameter, std::string_view name) {
   const auto is_allowed = [](char value) {
     return (value >= 'a' && value <= 'z') || (value >= '0' && value <= '9') || value == '-';
@@ -68,15 +68,16 @@ Status validate_header_name(std::string_view parameter, std::string_view name) {
   return {};
 }
 
-Result<SharedPayload> append_headers(std::span<const std::byte> payload,
-                                     std::span<const Header> headers) {
-  if (const Status status = validate_headers(headers); !status) {
-    return status.error();
-  }
-  std::size_t block_size = sizeof(BlockSize);
+std::size_t get_block_size(std::span<const Header> headers) {
+  std::size_t block_size = headers.empty() ? 0 : sizeof(BlockSize);
   for (const Header& header : headers) {
     block_size += get_encoded_size(header);
   }
+  return block_size;
+}
+
+SharedPayload append_headers(std::span<const std::byte> payload, std::span<const Header> headers) {
+  const std::size_t block_size = std::max(get_block_size(headers), sizeof(BlockSize));
   const auto buffer = std::make_shared_for_overwrite<std::byte[]>(payload.size() + block_size);
   const std::span bytes(buffer.get(), payload.size() + block_size);
   ByteWriter writer(bytes);

@@ -9,9 +9,11 @@ namespace pullwire {
 
 /// `parameter` names `name` in the error.
 Status validate_header_name(std::string_view parameter, std::string_view name);
-/// Returns a copy of `payload`, followed by `headers`.
-Result<SharedPayload> append_headers(std::span<const std::byte> payload,
-                                     std::span<const Header> headers);
+Status validate_headers(std::span<const Header> headers);
+/// Returns the bytes that `headers` add to a payload.
+std::size_t get_block_size(std::span<const Header> headers);
+/// Returns a copy of `payload`, followed by `headers`, which must be valid.
+SharedPayload append_headers(std::span<const std::byte> payload, std::span<const Header> headers);
 /// Returns the bytes that count toward `max_message_size`, of a message that has `size` bytes with
 /// its encoded `headers`. Up to kMaxUncountedSize bytes of headers named "pullwire-*" do not count.
 std::uint64_t get_counted_size(std::uint64_t size, std::span<const Header> headers);

@@ -32,7 +32,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(Receiver), 8U);
   EXPECT_EQ(sizeof(Error), 40U);
   EXPECT_EQ(sizeof(Uplink), 72U);
-  EXPECT_EQ(sizeof(SenderOptions), 264U);
+  EXPECT_EQ(sizeof(SenderOptions), 272U);
   EXPECT_EQ(sizeof(ReceiverAddress), 56U);
   EXPECT_EQ(sizeof(ConnectOptions), 96U);
   EXPECT_EQ(sizeof(SendOptions), 88U);

@@ -58,6 +58,8 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(
       DataFrame{.sequence = 6, .message_size = 9, .offset = 1, .repair_row = 2, .bytes = bytes});
   printer.print_frame(DataFrame{.sequence = 7, .has_headers = true});
+  printer.print_frame(
+      DataFrame{.sequence = 8, .message_size = 3, .bytes = bytes, .saved_size = 500});
   printer.print_frame(CancelFrame{2, {8, 11}, true, {77, 65}});
   printer.print_frame(StatusFrame{.number = 1,
                                   .timestamp = microseconds(2),
@@ -95,7 +97,8 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(WaitingFrame{.first_sequence = 1,
                                    .sizes = {300, 4},
                                    .connection_id = 5,
-                                   .oversized_messages = {{0, 6, {7, 8}}}});
+                                   .oversized_messages = {{0, 6, {7, 8}}},
+                                   .saved_sizes = {0, 9}});
   printer.print_frame(FrameType::path_response, std::uint64_t{1} << 60U);
   printer.print_frame(CloseFrame{.error = {ErrorCode::fenced, "why"}});
   printer.print_frame(ConnectionFrame{200});

@@ -78,6 +78,8 @@ void SenderSettings::add_options(OptionSet& options) {
                    "A receiver that shares the primary's receipt store; repeatable");
   options.add_value("send_buffer", "SIZE", connection.send_buffer, parse_size,
                     "Bound on unconfirmed data (default 16 MiB, or one largest message)");
+  options.add_value("compression", "CODEC", compression, parse_compression,
+                    "lz4, zstd or none (default, as compressed sizes can reveal contents)");
 }
 
 Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
@@ -94,7 +96,8 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                                  .key_log = endpoint.open_key_log(output),
                                  .increasing_tags = false,
                                  .udp_only = endpoint.is_udp_only,
-                                 .audit = endpoint.audit}));
+                                 .audit = endpoint.audit,
+                                 .compression = compression}));
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {

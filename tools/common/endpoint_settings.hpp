@@ -44,6 +44,7 @@ struct SenderSettings {
   std::vector<Uplink> uplinks;
   ConnectOptions connection{.send_buffer = 0};
   std::filesystem::path outbox;
+  Compression compression = Compression::none;
 };
 
 struct ReceiverSettings {

@@ -127,6 +127,15 @@ std::string format_uplink(const Uplink& uplink) {
   return text.empty() ? "default" : text;
 }
 
+Compression parse_compression(const std::string& text) {
+  constexpr std::array kNames = {"none", "lz4", "zstd"};
+  const auto* const name = std::ranges::find(kNames, text);
+  if (name == kNames.end()) {
+    throw UsageError(fmt::format("{:?} is not a codec; expected none, lz4 or zstd", text));
+  }
+  return static_cast<Compression>(name - kNames.begin());
+}
+
 std::string parse_address(const std::string& text) {
   get_value(parse_host_and_port(text));
   return text;

@@ -18,6 +18,8 @@ Duration parse_duration(const std::string& text);
 /// "eth0", "192.0.2.7", "eth0,192.0.2.7", "wwan0,backup"
 Uplink parse_uplink(const std::string& text);
 std::string format_uplink(const Uplink& uplink);
+/// "none", "lz4", "zstd"
+Compression parse_compression(const std::string& text);
 /// "host:port"
 std::string parse_address(const std::string& text);
 /// "name=host:port,host:port"

@@ -40,7 +40,8 @@ SharedSender open_sender(const Credentials& credentials,
                          std::optional<std::uint64_t> outbox_max_size, const py::iterable& uplinks,
                          std::optional<std::uint64_t> max_message_size, int log_descriptor,
                          std::optional<int> key_log_descriptor, bool explicit_acknowledgement,
-                         bool increasing_tags, bool udp_only, const py::object& audit) {
+                         bool increasing_tags, bool udp_only, const py::object& audit,
+                         std::uint8_t compression) {
   SenderOptions options{
       .credentials = credentials,
       .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size)},
@@ -48,7 +49,8 @@ SharedSender open_sender(const Credentials& credentials,
       .key_log = make_key_log_callback(key_log_descriptor),
       .explicit_acknowledgement = explicit_acknowledgement,
       .increasing_tags = increasing_tags,
-      .udp_only = udp_only};
+      .udp_only = udp_only,
+      .compression = Compression(compression)};
   options.audit = read_audit_options(audit);
   options.max_message_size = max_message_size.value_or(options.max_message_size);
   for (const py::handle uplink : uplinks) {

@@ -19,6 +19,7 @@ from ._native import (
 )
 from .types import (
     IN_MEMORY,
+    REJECTED_MALFORMED,
     REJECTED_TOO_LARGE,
     REJECTED_TOO_MANY_DELIVERIES,
     REJECTED_UNKNOWN_HEADER,
@@ -28,6 +29,7 @@ from .types import (
     Cancellation,
     ClaimResult,
     Closed,
+    Compression,
     ConnectionStatistics,
     CreditStatistics,
     Error,
@@ -71,6 +73,7 @@ __all__ = [
     "ClaimResult",
     "Closed",
     "Completion",
+    "Compression",
     "Connection",
     "ConnectionStatistics",
     "Credentials",
@@ -91,6 +94,7 @@ __all__ = [
     "OutboxEntry",
     "Outcome",
     "PathStatistics",
+    "REJECTED_MALFORMED",
     "REJECTED_TOO_LARGE",
     "REJECTED_TOO_MANY_DELIVERIES",
     "REJECTED_UNKNOWN_HEADER",

@@ -41,6 +41,7 @@ IN_MEMORY: Final = InMemory.IN_MEMORY
 REJECTED_TOO_LARGE: Final = 2**32 - 1
 REJECTED_TOO_MANY_DELIVERIES: Final = 2**32 - 2
 REJECTED_UNKNOWN_HEADER: Final = 2**32 - 3
+REJECTED_MALFORMED: Final = 2**32 - 4
 """The rejection codes of `max_message_size`, `max_delivery_count` and `known_headers`."""
 
 
@@ -55,6 +56,18 @@ class Cancellation(enum.StrEnum):
     NONE = enum.auto()
     REQUESTED = enum.auto()
     EXPIRED = enum.auto()
+
+
+class Compression(enum.StrEnum):
+    """A sender's codec. LZ4 saves CPU time at both ends, and ZSTD suits narrow links.
+
+    The default is NONE, because the size of a compressed message can reveal its contents. Compress
+    only if no message mixes one party's text with another's secrets. See journal/compression.md.
+    """
+
+    NONE = enum.auto()
+    LZ4 = enum.auto()
+    ZSTD = enum.auto()
 
 
 class EventKind(enum.StrEnum):

@@ -21,6 +21,8 @@ extern "C" {
 #define PULLWIRE_REJECTED_TOO_MANY_DELIVERIES (UINT32_MAX - 1)
 /* The rejection code of a message with a `must_understand` header that is not known. */
 #define PULLWIRE_REJECTED_UNKNOWN_HEADER (UINT32_MAX - 2)
+/* The rejection code of a compressed message that does not expand to its stated size. */
+#define PULLWIRE_REJECTED_MALFORMED (UINT32_MAX - 3)
 #define PULLWIRE_MAX_REPLY_SIZE 1024
 
 /* ---- Errors and values ---- */

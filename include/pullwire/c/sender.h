@@ -21,6 +21,12 @@ typedef struct pullwire_uplink {
   bool backup;
 } pullwire_uplink;
 
+typedef enum pullwire_compression {
+  PULLWIRE_COMPRESSION_NONE,
+  PULLWIRE_COMPRESSION_LZ4,
+  PULLWIRE_COMPRESSION_ZSTD
+} pullwire_compression;
+
 typedef struct pullwire_sender_options {
   size_t struct_size;
   const pullwire_credentials* credentials;
@@ -44,6 +50,9 @@ typedef struct pullwire_sender_options {
   /* See AuditOptions. */
   const char* audit_directory;
   uint64_t audit_max_size;
+  /* A pullwire_compression. It is off because the size of a compressed message can reveal its
+     contents; see SenderOptions::compression. */
+  uint64_t compression;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {

@@ -22,12 +22,12 @@ std::optional<OutcomeRun> ApplicationTraits::check_message(std::uint64_t sequenc
     return OutcomeRun{
         {sequence, sequence + 1}, Verdict::rejected, kRejectedUnknownHeader, std::move(reason)};
   };
-  const std::span<const std::byte> bytes = delivery.payload.get_bytes();
+  const std::span<const std::byte> bytes = delivery.get_stored_bytes();
   const auto headers = delivery.has_headers ? parse_headers(bytes) : std::vector<Header>();
   if (!headers) {
     return make_rejection("the headers are malformed");
   }
-  if (const std::uint64_t size = get_counted_size(bytes.size(), *headers);
+  if (const std::uint64_t size = get_counted_size(bytes.size() + delivery.saved_size, *headers);
       size > max_message_size) {
     return make_size_rejection(sequence, size, max_message_size);
   }

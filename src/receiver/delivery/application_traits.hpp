@@ -15,6 +15,11 @@ struct ApplicationTraits {
   Verdict judge_cancellation(bool may_be_handed_over) const {
     return is_transactional || !may_be_handed_over ? Verdict::cancelled : Verdict::forgotten;
   }
+  /// Returns the verdict of a message that the library refuses.
+  Verdict select_refusal_verdict(bool may_be_handed_over) const {
+    return judge_cancellation(may_be_handed_over) == Verdict::forgotten ? Verdict::forgotten
+                                                                        : Verdict::rejected;
+  }
   /// Returns the rejection of a complete message that the application must not get, because of its
   /// size or its headers.
   std::optional<OutcomeRun> check_message(std::uint64_t sequence, const Delivery& delivery,

@@ -116,6 +116,8 @@ struct Delivery {
   /// `SenderRecord::admission_count` before its admission.
   std::uint64_t admission_index = 0;
   std::uint32_t generation = 0;
+  /// As in DataFrame, until the first hand-over. `payload` always has the original size.
+  std::uint32_t saved_size = 0;
   /// Whether it counts in `SenderRecord::passing_bytes`.
   bool has_passed_waiter = false;
   /// Whether the application has released it since it last arrived.
@@ -132,6 +134,8 @@ struct Delivery {
   bool is_in_doubt = false;
   /// Set at `max_delivery_count`. It blocks the later ordered messages until its verdict is stored.
   bool is_at_delivery_limit = false;
+  /// Its decompression has failed, and has destroyed `payload`.
+  bool is_malformed = false;
 
   Settlement settlement = Settlement::unsettled;
   Verdict verdict = Verdict::consumed;
@@ -150,6 +154,10 @@ struct Delivery {
   /// Whether its cancellation waits for it. Any thread that holds it may ask.
   bool has_pending_cancellation() const;
   std::uint64_t get_charge() const;
+  /// Returns the part of `payload` that is in use before the decompression.
+  std::span<std::byte> get_stored_bytes() const {
+    return payload.get_bytes().first(payload.get_bytes().size() - saved_size);
+  }
   std::span<const std::byte> get_payload() const {
     return has_headers ? strip_headers(payload.get_bytes()) : payload.get_bytes();
   }

@@ -42,7 +42,14 @@ void audit_delivery(AuditSink* audit, const Delivery& delivery, Outcome outcome)
 }
 
 Outcome get_settled_outcome(const Delivery& delivery) {
+  if (delivery.is_malformed && delivery.verdict == Verdict::forgotten) {
+    return Outcome::unknown;
+  }
   return delivery.verdict == Verdict::consumed ? Outcome::delivered : Outcome::rejected;
+}
+
+std::optional<std::uint64_t> get_settled_tag(const Delivery& delivery) {
+  return delivery.verdict == Verdict::forgotten ? std::nullopt : std::optional(delivery.tag);
 }
 
 void count_settlement(const Delivery& delivery, SenderRecord& sender, ReceiverStatistics& totals) {
@@ -183,7 +190,7 @@ void ConnectionRecord::add_verdict(OutcomeRun run, std::optional<std::uint64_t> 
 void ConnectionRecord::refuse_message(OutcomeRun rejection, std::uint64_t tag, std::uint64_t size,
                                       bool may_repeat) {
   const std::uint64_t sequence = rejection.sequences.begin;
-  const bool is_unknown = context_.queue.get_traits().judge_cancellation(
+  const bool is_unknown = context_.queue.get_traits().select_refusal_verdict(
                               may_repeat || sequence < source_.flagged_end) == Verdict::forgotten;
   audit_unqueued_message(sequence, {.tag = tag,
                                     .size = size,
@@ -298,7 +305,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
       const OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
                            delivery->rejection_reason, delivery->reply};
       keep_fenced_write(now, {.stream_id = delivery->id.stream_id,
-                              .entries = {{run, delivery->tag}},
+                              .entries = {{run, get_settled_tag(*delivery)}},
                               .fingerprints = {{run.sequences, delivery->fingerprint}}});
     }
     if (delivery->is_at_delivery_limit) {
@@ -316,7 +323,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     free_delivery(std::move(delivery));
   } else {
     const std::uint64_t charge = receipts_.add_settlement(*delivery, run.reply.size());
-    add_entry(stream, std::move(run), delivery->tag);
+    add_entry(stream, std::move(run), get_settled_tag(*delivery));
     stream.write.fingerprints.emplace_back(get_sequences(*delivery), delivery->fingerprint);
     free_delivery(std::move(delivery), charge);
   }

@@ -24,7 +24,8 @@ std::uint64_t FencedMessages::keep_message(Delivery& delivery) {
   if (delivery.source->ownership != connection.ownership ||
       delivery.generation != connection.generation ||
       delivery.admission_index < connection.attachment.first_admission_index ||
-      delivery.has_pending_cancellation() || connection.messages.contains(delivery.id.sequence)) {
+      delivery.is_malformed || delivery.has_pending_cancellation() ||
+      connection.messages.contains(delivery.id.sequence)) {
     return 0;
   }
   // The pool then does not reuse the buffer.
@@ -36,7 +37,8 @@ std::uint64_t FencedMessages::keep_message(Delivery& delivery) {
                                                .drop_time = delivery.drop_time,
                                                .transfer_time = delivery.transfer_time,
                                                .is_ordered = delivery.is_ordered,
-                                               .has_headers = delivery.has_headers};
+                                               .has_headers = delivery.has_headers,
+                                               .saved_size = delivery.saved_size};
   connection.charge += delivery.get_charge();
   return delivery.get_charge();
 }

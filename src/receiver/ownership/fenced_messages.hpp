@@ -32,6 +32,7 @@ class FencedMessages {
     Duration transfer_time{};
     bool is_ordered = true;
     bool has_headers = false;
+    std::uint32_t saved_size = 0;
   };
   /// By sequence.
   using MessageMap = std::map<std::uint64_t, Message>;

@@ -72,7 +72,7 @@ void Admission::update_limit_waiter(Instant now, Instant receive_time) {
     return;
   }
   LimitWaiter waiter{.record = &reassembly_.get_record(),
-                     .charge = get_memory_charge(waiting_sizes_.front()),
+                     .charge = waiting_sizes_.front().get_charge(),
                      .admission_count = sender_.admission_count,
                      .older_bytes = sender_.reserved_bytes,
                      .drain_timeout = kInitialDrainTimeout,
@@ -126,8 +126,12 @@ std::uint64_t Admission::get_lead_bytes() const {
   return static_cast<std::uint64_t>(std::min<double>(bytes, kMaxCounter));
 }
 
-TransferClass Admission::classify_message(std::uint64_t size) const {
-  return classify_transfer(size, estimate_rate());
+TransferClass Admission::classify_message(MessageSize size) const {
+  const TransferClass transfer_class = classify_transfer(size.wire_size, estimate_rate());
+  // The small class has no pool, so its bound applies to the memory that a message takes.
+  return size.get_original_size() > kMaxSmallTransferSize
+             ? std::max(transfer_class, TransferClass::fast)
+             : transfer_class;
 }
 
 bool Admission::needs_request() const {
@@ -181,18 +185,19 @@ void Admission::handle_waiting_list(const WaitingFrame& frame, std::uint64_t end
        sequence >= frame.first_sequence && sequence - frame.first_sequence < frame.sizes.size() &&
        sequence < end_sequence && waiting_sizes_.size() < kMaxWaitingMessages;
        ++sequence) {
-    const std::uint32_t size = frame.sizes[sequence - frame.first_sequence];
-    if (size > context_.budget.get_max_message_size() + kMaxUncountedSize &&
+    const std::size_t index = sequence - frame.first_sequence;
+    const MessageSize size{frame.sizes[index],
+                           index < frame.saved_sizes.size() ? frame.saved_sizes[index] : 0};
+    if (size.get_original_size() > context_.budget.get_max_message_size() + kMaxUncountedSize &&
         reassembly_.needs_admission(sequence)) {
-      const auto message =
-          std::ranges::find(frame.oversized_messages, sequence - frame.first_sequence,
-                            &WaitingFrame::OversizedMessage::index);
+      const auto message = std::ranges::find(frame.oversized_messages, index,
+                                             &WaitingFrame::OversizedMessage::index);
       // A sender knows the limit, and the verdict needs the message's tag and fingerprint.
       if (message == frame.oversized_messages.end()) {
         break;
       }
-      reassembly_.reject_oversized(sequence, size, message->tag, message->fingerprint,
-                                   message->may_repeat);
+      reassembly_.reject_oversized(sequence, size.get_original_size(), message->tag,
+                                   message->fingerprint, message->may_repeat);
     }
     waiting_sizes_.push_back(size);
   }
@@ -208,37 +213,41 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
     trim_frame();
     return false;
   }
-  if (frame.message_size > context_.budget.get_max_message_size() + kMaxUncountedSize) {
+  const MessageSize size{frame.message_size, frame.saved_size};
+  if (size.get_original_size() > context_.budget.get_max_message_size() + kMaxUncountedSize) {
     // Only the first fragment has the tag and the fingerprint. Without a slot, the others are
     // ignored.
     if (frame.offset == 0) {
-      reassembly_.reject_oversized(frame.sequence, frame.message_size, frame.tag,
+      reassembly_.reject_oversized(frame.sequence, size.get_original_size(), frame.tag,
                                    parse_fingerprint(frame.extensions), frame.may_repeat);
     }
     return true;
   }
-  const std::uint64_t charge = get_memory_charge(frame.message_size);
+  const std::uint64_t charge = size.get_charge();
   // Frames that were sent before the sender heard of the closing are still expected.
   const bool is_expected = is_advertised_open_ || now < closed_time_ + 2 * round_trip_time_ + 100ms;
-  const TransferClass transfer_class = classify_message(frame.message_size);
+  const TransferClass transfer_class = classify_message(size);
   if (is_expected && !is_suspended() && fits_sender_limits(charge) &&
       !context_.budget_state.is_pool_full[transfer_class] &&
       context_.memory.has_pool_room({charge, transfer_class}) &&
       context_.memory.try_reserve_unscheduled(charge)) {
-    reassembly_.admit_message(frame.sequence, frame.message_size, transfer_class);
+    reassembly_.admit_message(frame.sequence, size, transfer_class);
     return true;
   }
   trim_frame();
   return false;
 }
 
-bool Admission::admit_complete_message(std::uint64_t sequence, std::size_t size) {
-  const std::uint64_t charge = get_memory_charge(size);
+bool Admission::admit_complete_message(std::uint64_t sequence,
+                                       const FencedMessages::Message& message) {
+  const auto original_size = static_cast<std::uint32_t>(message.payload.get_bytes().size());
+  const MessageSize size{original_size - message.saved_size, message.saved_size};
+  const std::uint64_t charge = size.get_charge();
   if (is_suspended() || sender_.has_excess_entries || !fits_sender_limits(charge) ||
       !context_.memory.try_reserve_unscheduled(charge)) {
     return false;
   }
-  reassembly_.admit_message(sequence, static_cast<std::uint32_t>(size), TransferClass::small);
+  reassembly_.admit_message(sequence, size, TransferClass::small);
   return true;
 }
 
@@ -269,23 +278,26 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
                                        : kTurnBytes * sender_.policy.weight;
   MemoryRequest request{
       .transfer_class = classify_message(waiting_sizes_.front()),
-      .first_message_bytes = get_memory_charge(waiting_sizes_.front()),
+      .first_message_bytes = waiting_sizes_.front().get_charge(),
       .partition_index = context_.queue.get_partition_index(reassembly_.get_key())};
   // A larger message counts as kTurnBytes, so a turn has one such message for each unit of weight.
   std::uint64_t used_turn_bytes = 0;
   std::uint64_t turn_cost = 0;
+  std::uint64_t saved_bytes = 0;
   for (std::size_t index = 0; index < waiting_sizes_.size(); ++index) {
-    const std::uint64_t charge = get_memory_charge(waiting_sizes_[index]);
+    const std::uint64_t charge = waiting_sizes_[index].get_charge();
     const std::uint64_t total = request.bytes + charge;
     const std::uint64_t cost = context_.memory.get_turn_cost(charge);
     turn_cost += cost;
-    if ((index != 0 && (turn_cost > turn_bytes || missing_bytes + request.bytes > lead_bytes ||
-                        classify_message(waiting_sizes_[index]) > request.transfer_class)) ||
+    if ((index != 0 &&
+         (turn_cost > turn_bytes || missing_bytes + request.bytes - saved_bytes > lead_bytes ||
+          classify_message(waiting_sizes_[index]) > request.transfer_class)) ||
         !fits_sender_limits(total)) {
       break;
     }
     used_turn_bytes += std::min(kTurnBytes, cost);
     request.bytes = total;
+    saved_bytes += waiting_sizes_[index].saved_size;
   }
   const std::uint64_t unit_count = (used_turn_bytes + kTurnBytes - 1) / kTurnBytes;
   request.turn_fraction = std::min(1.0, static_cast<double>(unit_count) / sender_.policy.weight);
@@ -302,8 +314,8 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
   std::uint64_t unused_bytes = grant.bytes;
   std::uint64_t admitted_bytes = 0;
   for (drop_admitted_entries(); can_admit && !waiting_sizes_.empty(); drop_admitted_entries()) {
-    const std::uint32_t size = waiting_sizes_.front();
-    const std::uint64_t charge = get_memory_charge(size);
+    const MessageSize size = waiting_sizes_.front();
+    const std::uint64_t charge = size.get_charge();
     const TransferClass transfer_class = classify_message(size);
     // The sender's rate may have fallen since the request.
     const bool has_pool_room =
@@ -314,7 +326,7 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
       break;
     }
     unused_bytes -= charge;
-    admitted_bytes += size + 32;
+    admitted_bytes += size.wire_size + 32;
     reassembly_.admit_message(waiting_sequence_, size, transfer_class);
   }
   if (admitted_bytes != 0) {

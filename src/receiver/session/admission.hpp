@@ -41,7 +41,7 @@ class Admission {
   bool admit_on_arrival(Instant now, const DataFrame& frame);
 
   /// For a message that needs no transfer. Returns whether it has got its memory.
-  bool admit_complete_message(std::uint64_t sequence, std::size_t size);
+  bool admit_complete_message(std::uint64_t sequence, const FencedMessages::Message& message);
 
   /// Returns what to request from the budget, which may be empty. `receive_time`, here and below,
   /// is that of the session's latest packet.
@@ -73,7 +73,7 @@ class Admission {
   double estimate_rate() const;
   /// Returns how much must be admitted ahead to keep the sender busy.
   std::uint64_t get_lead_bytes() const;
-  TransferClass classify_message(std::uint64_t size) const;
+  TransferClass classify_message(MessageSize size) const;
   /// Measures the sender's rate, and revokes its reservations if that is below the minimum.
   void measure_progress(Instant now, const SessionProgress& session, bool is_sender_silent);
   /// For a sender that waits for credit: returns whether it has wasted what it had been granted at
@@ -102,7 +102,7 @@ class Admission {
   Instant closed_time_;
 
   /// The sizes of the messages from `waiting_sequence_` on.
-  RingBuffer<std::uint32_t> waiting_sizes_;
+  RingBuffer<MessageSize> waiting_sizes_;
   std::uint64_t waiting_sequence_ = 0;
   /// The class of the request that the budget has not answered.
   std::optional<TransferClass> requested_class_;

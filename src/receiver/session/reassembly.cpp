@@ -56,7 +56,7 @@ void Reassembly::advance_admitted_sequence() {
   }
 }
 
-void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
+void Reassembly::admit_message(std::uint64_t sequence, MessageSize size,
                                TransferClass transfer_class) {
   DeliveryList& spares = context_.spare_deliveries;
   if (spares.empty()) {
@@ -64,15 +64,16 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
   }
   std::unique_ptr<Delivery> delivery = std::move(spares.back());
   spares.pop_back();
-  delivery->payload =
-      context_.buffer_pool.allocate_buffer(size, !context_.budget_state.is_memory_open);
-  PartialMessage contents(delivery->payload.get_bytes(), context_.memory);
+  delivery->payload = context_.buffer_pool.allocate_buffer(size.get_original_size(),
+                                                           !context_.budget_state.is_memory_open);
+  delivery->saved_size = size.saved_size;
+  PartialMessage contents(delivery->get_stored_bytes(), context_.memory);
   recent_slot_ =
       slots_.emplace(sequence, Slot{std::move(delivery), std::move(contents), transfer_class})
           .first;
-  const std::uint64_t charge = get_memory_charge(size);
-  incomplete_bytes_ += charge;
-  missing_bytes_ += size;
+  const std::uint64_t charge = size.get_charge();
+  incomplete_bytes_ += charge - size.saved_size;
+  missing_bytes_ += size.wire_size;
   sender_.incomplete_bytes += charge;
   sender_.reserved_bytes += charge;
   recent_slot_->second.delivery->admission_index = sender_.admission_count++;
@@ -86,7 +87,7 @@ void Reassembly::admit_message(std::uint64_t sequence, std::uint32_t size,
 
 std::uint64_t Reassembly::remove_incomplete(const Slot& slot) {
   const std::uint64_t charge = get_memory_charge(slot.delivery->payload.get_bytes().size());
-  incomplete_bytes_ -= charge;
+  incomplete_bytes_ -= charge - slot.delivery->saved_size;
   missing_bytes_ -= slot.contents.get_missing_bytes();
   sender_.incomplete_bytes -= charge;
   context_.memory.get_pools().remove_bytes(slot.transfer_class, charge);
@@ -162,7 +163,7 @@ bool Reassembly::add_frame(Instant now, Instant sender_start_time, const DataFra
       return false;
     }
   }
-  if (!slot.contents.add_frame(frame)) {
+  if (frame.saved_size != slot.delivery->saved_size || !slot.contents.add_frame(frame)) {
     return false;
   }
   const bool is_complete = slot.contents.is_complete();
@@ -196,7 +197,8 @@ bool Reassembly::add_frame(Instant now, Instant sender_start_time, const DataFra
 bool Reassembly::restore_message(std::uint64_t sequence, const FencedMessages::Message& message) {
   const auto found = find_slot(sequence);
   Slot& slot = found->second;
-  const std::span<const std::byte> bytes = message.payload.get_bytes();
+  const std::span<const std::byte> bytes =
+      message.payload.get_bytes().first(slot.delivery->get_stored_bytes().size());
   if (!check_history({sequence, sequence + 1}, message.fingerprint) ||
       !slot.contents.add_frame(
           {.message_size = static_cast<std::uint32_t>(bytes.size()), .bytes = bytes})) {

@@ -9,6 +9,15 @@
 
 namespace pullwire {
 
+/// The fields are as in DataFrame.
+struct MessageSize {
+  std::uint32_t wire_size = 0;
+  std::uint32_t saved_size = 0;
+
+  std::uint32_t get_original_size() const { return wire_size + saved_size; }
+  std::uint64_t get_charge() const { return get_memory_charge(get_original_size()); }
+};
+
 class Reassembly {
  public:
   /// `done` holds the sequences that must not be handed over: confirmed, settled or handed.
@@ -21,12 +30,13 @@ class Reassembly {
   const ConnectionKey& get_key() const { return record_.get_source().key; }
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
+  /// Returns the charges of the incomplete messages, less what compression has saved.
   std::uint64_t get_incomplete_bytes() const { return incomplete_bytes_; }
   /// Returns the payload bytes of the incomplete messages that have not arrived.
   std::uint64_t get_missing_bytes() const { return missing_bytes_; }
   /// Returns the size of the oldest incomplete message, or 0.
   std::uint64_t get_oldest_size() const {
-    return slots_.empty() ? 0 : slots_.begin()->second.delivery->payload.get_bytes().size();
+    return slots_.empty() ? 0 : slots_.begin()->second.delivery->get_stored_bytes().size();
   }
   /// Returns the sequence of that message.
   std::optional<std::uint64_t> find_oldest_partial() const {
@@ -50,7 +60,7 @@ class Reassembly {
   bool needs_admission(std::uint64_t sequence);
 
   /// Takes over the message's memory reservation. Requires `needs_admission(sequence)`.
-  void admit_message(std::uint64_t sequence, std::uint32_t size, TransferClass transfer_class);
+  void admit_message(std::uint64_t sequence, MessageSize size, TransferClass transfer_class);
   /// Moves each message that will take longer than its class allows, at `rate` bytes per second,
   /// to its new class. `lead_bytes` of earlier messages do not count as a delay. Returns the first
   /// message whose new pool has no room while a request waits for the memory that it holds, or else

@@ -192,7 +192,7 @@ void ReceiverConnection::restore_messages(Instant now) {
     const StreamRecord& stream = record_->get_stream_table().find_stream(sequence);
     if (stream.write.stream_id != message.stream_id ||
         (message.is_ordered && reassembly_.has_gap_before(sequence)) ||
-        !admission_.admit_complete_message(sequence, message.payload.get_bytes().size())) {
+        !admission_.admit_complete_message(sequence, message)) {
       break;
     }
     has_restored = true;

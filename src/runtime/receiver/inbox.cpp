@@ -178,6 +178,11 @@ void Inbox::pop_deliveries(const PopRequest& request, DeliveryList& handed) {
   while (true) {
     queue_.set_suspended_time(read_suspended_time());
     queue_.pop_deliveries(read_clock(), request, handed);
+    DeliveryList malformed = decompress_deliveries(codec_, queue_.get_traits(), handed);
+    return_deliveries(malformed);
+    if (!malformed.empty() && handed.empty()) {
+      continue;
+    }
     std::unique_ptr<StoreRequest> check =
         handed.empty() && queue_.is_store_shared()
             ? queue_.take_check(read_clock(), request.partition_index)

@@ -7,6 +7,7 @@
 
 #include "base/process_bound.hpp"
 #include "pullwire/receiver.hpp"
+#include "receiver/delivery/decompression.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
 #include "runtime/event_queue.hpp"
 #include "runtime/logger.hpp"
@@ -84,6 +85,7 @@ class Inbox : public ProcessBound {
   StoreExecutor& executor_;
   const Logger& logger_;
   std::vector<std::unique_ptr<ShardMailbox>> mailboxes_;
+  PayloadCodec codec_;
 
   /// Held shared while an application thread uses `queue_` outside `mutex_`.
   std::shared_mutex queue_lifetime_mutex_;

@@ -12,12 +12,7 @@ namespace {
 
 /// Returns the size of the payload and the encoded headers, or 0 if `entry` has no payload.
 std::uint64_t count_message_bytes(const OutboxEntry& entry) {
-  if (!entry.payload) {
-    return 0;
-  }
-  const Result<SharedPayload> message =
-      entry.headers.empty() ? *entry.payload : append_headers(entry.payload->bytes, entry.headers);
-  return message ? message->bytes.size() : 0;
+  return entry.payload ? entry.payload->bytes.size() + get_block_size(entry.headers) : 0;
 }
 
 /// `send` waits this long for the sync of a disk that has not failed, even beyond its timeout.
@@ -79,37 +74,46 @@ Result<MessageId> SenderRuntime::send_to_destination(Destination destination, Pa
                                                      const SendOptions& options,
                                                      std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  if (!options.headers.empty()) {
-    const auto* shared = std::get_if<SharedPayload>(&payload);
-    auto message =
-        append_headers(shared != nullptr ? shared->bytes : std::get<0>(payload), options.headers);
-    if (!message) {
-      return message.error();
-    }
-    payload = std::move(*message);
+  if (const Status status = validate_headers(options.headers); !status) {
+    return status.error();
   }
-  if (const auto* bytes = std::get_if<std::span<const std::byte>>(&payload);
-      bytes != nullptr && bytes->size() > PayloadPacker::kMaxSize) {
-    // A refused message wastes its copy, which for a short one costs less than the lock.
-    if (bytes->size() > kMaxDatagramSize) {
-      Lock lock(mutex_);
-      if (const Status status = wait_for_capacity(lock, destination, bytes->size(), deadline);
-          !status) {
-        return status.error();
-      }
-    }
-    try {
-      payload = payload_pool_.copy_payload(*bytes);
-    } catch (const std::bad_alloc&) {
-      const std::lock_guard lock(mutex_);
-      end_turn(destination.connection_index);
-      throw;
+  const auto* shared = std::get_if<SharedPayload>(&payload);
+  std::span<const std::byte> bytes = shared != nullptr ? shared->bytes : std::get<0>(payload);
+  const std::size_t original_size = bytes.size();
+  // A refused message wastes its copy, which for a short one costs less than the lock.
+  if (compression_ != Compression::none ||
+      (shared == nullptr && options.headers.empty() && original_size > kMaxDatagramSize)) {
+    const std::uint64_t size =
+        get_counted_size(original_size + get_block_size(options.headers), options.headers);
+    Lock lock(mutex_);
+    if (const Status status = wait_for_capacity(lock, destination, size, deadline); !status) {
+      return status.error();
     }
   }
-  return submit_message(destination, std::move(payload), options, deadline);
+  // A short compressed payload is copied under the lock, so it must outlive `submit_message`.
+  std::optional<SharedPayload> compressed;
+  try {
+    compressed = codec_.compress_payload(compression_, bytes);
+    if (compressed) {
+      payload = bytes = compressed->bytes;
+    }
+    if (!options.headers.empty()) {
+      payload = append_headers(bytes, options.headers);
+    } else if (payload.index() == 0 && bytes.size() > PayloadPacker::kMaxSize) {
+      payload = payload_pool_.copy_payload(bytes);
+    }
+  } catch (const std::bad_alloc&) {
+    const std::lock_guard lock(mutex_);
+    end_turn(destination.connection_index);
+    throw;
+  }
+  return submit_message(destination, std::move(payload),
+                        static_cast<std::uint32_t>(original_size - bytes.size()), options,
+                        deadline);
 }
 
 Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload&& payload,
+                                                std::uint32_t saved_size,
                                                 const SendOptions& options,
                                                 std::optional<Instant> deadline) noexcept {
   Lock lock(mutex_);
@@ -117,12 +121,13 @@ Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload
   SharedPayload shared = bytes != nullptr ? payload_packer_.copy_payload(*bytes)
                                           : std::get<SharedPayload>(std::move(payload));
   const std::uint64_t size = get_counted_size(shared.bytes.size(), options.headers);
-  if (const Status status = wait_for_capacity(lock, destination, size, deadline); !status) {
+  if (const Status status = wait_for_capacity(lock, destination, size + saved_size, deadline);
+      !status) {
     return status.error();
   }
   const std::uint32_t connection_index = destination.connection_index;
   const Instant now = read_clock();
-  auto id = core_.submit_message(now, connection_index, std::move(shared), options);
+  auto id = core_.submit_message(now, connection_index, std::move(shared), options, saved_size);
   connections_[connection_index].turns.count_message(get_message_charge(size));
   end_turn(connection_index);
   if (id && !is_durable_ && batcher_.try_defer_message(now, size)) {

@@ -49,6 +49,11 @@ Status validate_options(const SenderOptions& options) {
                  fmt::format("the outbox's max_size is {}, which is less than max_message_size {}",
                              options.outbox->max_size, options.max_message_size)};
   }
+  if (options.compression > Compression::zstd) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("compression is {}; expected none, lz4 or zstd",
+                             static_cast<int>(options.compression))};
+  }
   if (options.uplinks.size() > kMaxPathCount) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("uplinks has {} entries; expected at most {}", options.uplinks.size(),
@@ -152,6 +157,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       sender_name_(resources.config.sender_name),
       engine_(std::move(options.credentials), std::move(options.key_log)),
       revocation_file_(options.outbox.value_or(Outbox()).directory, engine_),
+      compression_(options.compression),
       is_durable_(resources.outbox != nullptr),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),

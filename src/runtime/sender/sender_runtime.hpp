@@ -21,6 +21,7 @@
 #include "runtime/sender/send_turns.hpp"
 #include "runtime/sender/uplink_discovery.hpp"
 #include "sender/messages/outbox_scheduler.hpp"
+#include "wire/compression.hpp"
 
 namespace pullwire {
 
@@ -167,7 +168,7 @@ class SenderRuntime : public ProcessBound {
   /// A waiting message without a key has a turn at every member.
   void end_other_turns(const Destination& destination, Instant expiry_time = Instant::min());
   Result<MessageId> submit_message(Destination destination, Payload&& payload,
-                                   const SendOptions& options,
+                                   std::uint32_t saved_size, const SendOptions& options,
                                    std::optional<Instant> deadline) noexcept;
   /// Withdraws the message if it is not stored by `deadline`.
   Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
@@ -197,6 +198,8 @@ class SenderRuntime : public ProcessBound {
   RevocationFile revocation_file_;
   TlsClientHandshakeFactory handshakes_{engine_, random_};
   PayloadPool payload_pool_;
+  PayloadCodec codec_;
+  const Compression compression_;
   const bool is_durable_;
   const bool has_explicit_acknowledgement_;
   /// Guards `outbox_`, and is never taken under `mutex_`.

@@ -198,9 +198,10 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
 }
 
 Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload payload,
-                                                const SendOptions& options) {
+                                                const SendOptions& options,
+                                                std::uint32_t saved_size) {
   const std::uint64_t counted_size = get_counted_size(payload.bytes.size(), options.headers);
-  if (const Status status = check_capacity(counted_size); !status) {
+  if (const Status status = check_capacity(counted_size + saved_size); !status) {
     return status.error();
   }
   const std::uint64_t sequence = next_sequence_++;
@@ -211,7 +212,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
   const bool has_headers = !options.headers.empty();
-  const auto size = static_cast<std::uint32_t>(payload.bytes.size());
+  const auto size = static_cast<std::uint32_t>(payload.bytes.size()) + saved_size;
   meter_.add_message(size);
   unstored_sizes_.push_back(size);
   if (context_.is_durable) {
@@ -223,7 +224,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
         now, connection_index_,
         {name_, StoredMessage{sequence, options.tag, options.ordered, payload, false, has_headers,
                               expiry_time, Cancellation::none, context_.has_increasing_tags,
-                              last_fingerprint_, context_.outbox_clock.get_submit_time(now)}});
+                              last_fingerprint_, context_.outbox_clock.get_submit_time(now), 0,
+                              saved_size}});
   }
   if (backlog_.empty() && swapper_.has_window_room(counted_size)) {
     queue_message({.payload = std::move(payload),
@@ -235,7 +237,8 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
                    .may_repeat = flagged_tag_ceiling_ && options.tag <= *flagged_tag_ceiling_,
                    .has_headers = has_headers,
                    .expiry_time = expiry_time,
-                   .fingerprint = {last_fingerprint_}});
+                   .fingerprint = {last_fingerprint_},
+                   .saved_size = saved_size});
   } else {
     backlog_.add_message(now, sequence);
     context_.may_need_read = true;
@@ -447,14 +450,14 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored,
         .payload = stored->payload,
         .tag = stored->tag,
         .original_submit_time = context_.outbox_clock.convert_submit_time(now, stored->submit_time),
-        .original_size =
-            static_cast<std::uint32_t>(stored->payload.bytes.size() + stored->omitted_size),
+        .original_size = stored->get_original_size(),
         .is_ordered = stored->is_ordered,
         .may_repeat = flagged_tag_ceiling_ && stored->tag <= *flagged_tag_ceiling_,
         .is_cancelled = stored->is_damaged,
         .has_headers = stored->has_headers,
         .expiry_time = stored->expiry_time,
-        .fingerprint = {stored->fingerprint}};
+        .fingerprint = {stored->fingerprint},
+        .saved_size = stored->payload.bytes.empty() ? 0 : stored->saved_size};
   }
   const std::uint64_t sequence = backlog_.get_first_sequence();
   const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
@@ -502,8 +505,9 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
     }
   } else if (is_ambiguous) {
     // The library's own refusal explains why this receiver did not hand the message over.
-    const bool is_refusal =
-        run.rejection_code == kRejectedTooLarge || run.rejection_code == kRejectedUnknownHeader;
+    const bool is_refusal = run.rejection_code == kRejectedTooLarge ||
+                            run.rejection_code == kRejectedUnknownHeader ||
+                            run.rejection_code == kRejectedMalformed;
     outcome = {.sequence = message.sequence,
                .tag = message.tag,
                .outcome = Outcome::unknown,
@@ -535,8 +539,8 @@ void MessageLedger::add_audit_record(const StoredOutcome& outcome) {
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
   if (AuditSink* audit = context_.audit; audit != nullptr && !outcome.is_silent) {
     audit->add_record(
-        {context_.sender_name, name_, get_message_id(outcome.sequence), outcome.tag, message.size,
-         outcome.outcome, outcome.rejection_code},
+        {context_.sender_name, name_, get_message_id(outcome.sequence), outcome.tag,
+         message.size + message.saved_size, outcome.outcome, outcome.rejection_code},
         outcome.sequence < queue_.get_next_sequence() ? message.submit_time : audit->read_time());
   }
 }
@@ -544,7 +548,7 @@ void MessageLedger::add_audit_record(const StoredOutcome& outcome) {
 void MessageLedger::complete_message(const StoredOutcome& outcome) {
   add_audit_record(outcome);
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
-  const std::uint64_t size = message.is_cancelled ? 0 : message.size;
+  const std::uint64_t size = message.is_cancelled ? 0 : message.size + message.saved_size;
   const bool is_queued = outcome.sequence < queue_.get_next_sequence();
   const std::uint64_t original_size =
       is_queued ? message.original_size : get_unstored_size(outcome.sequence);

@@ -31,7 +31,8 @@ class MessageLedger {
   const std::optional<UniqueId>& get_store_id() const { return store_id_; }
 
   Status check_capacity(std::uint64_t size);
-  Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options);
+  Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options,
+                                   std::uint32_t saved_size = 0);
   /// Returns false if `run` must be applied again, as for a message that is not stored yet.
   bool apply_outcomes(Instant now, const OutcomeRun& run);
   void acknowledge_outcome(Instant now, std::uint64_t sequence);

@@ -335,7 +335,8 @@ DataFrame SendQueue::make_message_frame(const OutgoingMessage& message, std::uin
                             ? encode_extensions(deadline_us, message.fingerprint,
                                                 is_whole_message ? std::nullopt : message.checksum,
                                                 extension_buffer_)
-                            : std::span<const std::byte>()};
+                            : std::span<const std::byte>(),
+          .saved_size = message.saved_size};
 }
 
 DataFrame SendQueue::make_frame(std::uint64_t sequence, std::uint32_t offset) const {

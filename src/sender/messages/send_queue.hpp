@@ -22,8 +22,8 @@ struct OutgoingMessage {
   std::uint64_t tag = 0;
   /// A recovered message counts as submitted at the start.
   Instant submit_time;
-  /// For statistics: the submit time even if it precedes the start, and the size even if the
-  /// message was cancelled or damaged before it was read.
+  /// For statistics: the submit time even if it precedes the start, and the size before
+  /// compression, even if the message was cancelled or damaged before it was read.
   Instant original_submit_time;
   std::uint32_t original_size = 0;
   bool is_ordered = true;
@@ -53,6 +53,8 @@ struct OutgoingMessage {
   std::uint32_t max_fragment_size = 0;
   std::uint64_t sequence = 0;
   std::uint64_t position = 0;
+  /// As in DataFrame.
+  std::uint32_t saved_size = 0;
 
   /// Returns the bytes of its payload that count against `send_buffer`.
   std::uint64_t get_buffered_size() const { return is_cancelled || is_unloaded ? 0 : size; }

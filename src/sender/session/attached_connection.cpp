@@ -264,10 +264,19 @@ void AttachedConnection::write_waiting_list(ByteWriter& writer) {
   std::size_t max_frame_size = kMaxWaitingHeaderSize;
   for (std::uint64_t sequence = frame.first_sequence; sequence < end; ++sequence) {
     const OutgoingMessage& message = queue_.get_message(sequence);
-    const bool is_oversized = message.size > queue_.get_receiver_size_limit() + kMaxUncountedSize;
+    const bool is_oversized =
+        message.size + message.saved_size > queue_.get_receiver_size_limit() + kMaxUncountedSize;
+    const std::size_t saved_count =
+        message.saved_size != 0 ? frame.sizes.size() + 1 : frame.saved_sizes.size();
     max_frame_size += kMaxWaitingEntrySize + (is_oversized ? kMaxOversizedEntrySize : 0);
-    if (max_frame_size > writer.get_remaining()) {
+    // The saved sizes follow two counts, which together take no more than one entry.
+    if (max_frame_size + (saved_count != 0 ? saved_count + 1 : 0) * kMaxWaitingEntrySize >
+        writer.get_remaining()) {
       break;
+    }
+    if (message.saved_size != 0) {
+      frame.saved_sizes.resize(saved_count);
+      frame.saved_sizes.back() = message.saved_size;
     }
     if (is_oversized) {
       frame.oversized_messages.push_back(

@@ -1,5 +1,6 @@
 #include "store/outbox/outbox_reader.hpp"
 
+#include "wire/compression.hpp"
 #include "wire/headers.hpp"
 
 namespace pullwire {
@@ -9,17 +10,20 @@ namespace {
 constexpr std::uint64_t kPageCharge = 4_MiB;
 constexpr std::uint64_t kPageSequenceCount = kPageCharge / kMinMessageCharge;
 
-void describe_message(const StoredMessage& message, OutboxEntry& entry) {
+void describe_message(PayloadCodec& codec, const StoredMessage& message, OutboxEntry& entry) {
   entry.tag = message.tag;
   entry.ordered = message.is_ordered;
   entry.cancellation = message.cancellation;
   if (message.is_damaged || message.cancellation != Cancellation::none) {
     return;
   }
-  SharedPayload& payload = entry.payload.emplace(message.payload);
-  if (message.has_headers) {
-    entry.headers = parse_headers(payload.bytes).value_or(std::vector<Header>());
-    payload.bytes = strip_headers(payload.bytes);
+  entry.payload =
+      message.saved_size == 0
+          ? message.payload
+          : codec.decompress_copy(message.payload.bytes, message.saved_size, message.has_headers);
+  if (entry.payload && message.has_headers) {
+    entry.headers = parse_headers(entry.payload->bytes).value_or(std::vector<Header>());
+    entry.payload->bytes = strip_headers(entry.payload->bytes);
   }
 }
 
@@ -76,7 +80,8 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
                 .size = size,
                 .expiry_time = entry->second.expiry_time,
                 .fingerprint = entry->second.fingerprint,
-                .submit_time = entry->second.submit_time},
+                .submit_time = entry->second.submit_time,
+                .saved_size = entry->second.saved_size},
                nullptr)) {
       break;
     }
@@ -113,7 +118,8 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
                                  .cancellation = cancellation,
                                  .fingerprint = header.fingerprint,
                                  .submit_time = header.submit_time,
-                                 .omitted_size = header.size});
+                                 .omitted_size = header.size,
+                                 .saved_size = header.saved_size});
       return true;
     }
     Result<StoredMessage> message =
@@ -184,7 +190,10 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
   }
   std::vector<OutboxEntry> entries;
   auto message = page->messages.begin();
-  for (std::uint64_t sequence = begin; sequence < page->end_sequence; ++sequence) {
+  PayloadCodec codec;
+  std::uint64_t saved_size = 0;
+  for (std::uint64_t sequence = begin; sequence < page->end_sequence && saved_size < kPageCharge;
+       ++sequence) {
     OutboxEntry entry{.id = connection.get_message_id(sequence)};
     if (const auto found = outcomes.find(sequence); found != outcomes.end()) {
       const StoredOutcome& outcome = found->second;
@@ -196,7 +205,8 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
       entry.reply = outcome.reply;
       entry.cancellation = outcome.cancellation;
     } else if (message != page->messages.end() && message->sequence == sequence) {
-      describe_message(*message++, entry);
+      saved_size += message->saved_size;
+      describe_message(codec, *message++, entry);
     } else if (connection.find_live_sequence(sequence) != sequence) {
       continue;
     }
@@ -252,18 +262,19 @@ StoredBacklog OutboxReader::measure_backlog(const std::string& connection_name) 
     backlog.last_submit_time = std::max(backlog.last_submit_time, submit_time);
   };
   const auto add_header = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
-    add_messages(header.size, header.submit_time);
+    add_messages(header.size + header.saved_size, header.submit_time);
     return true;
   };
   for (const auto& [end, segment] : connection.get_segments()) {
     const bool needs_headers =
         !has_message || !segment.payload_size || !connection.are_all_live(segment.sequences);
     if (!needs_headers || !visit_messages(connection_name, segment.sequences, add_header)) {
-      add_messages(segment.payload_size.value_or(segment.charge), segment.last_submit_time);
+      add_messages(segment.payload_size.value_or(segment.charge) + segment.saved_size,
+                   segment.last_submit_time);
     }
   }
   for (const auto& [sequence, message] : connection.get_residents()) {
-    add_messages(message.payload.bytes.size() + message.omitted_size, message.submit_time);
+    add_messages(message.get_original_size(), message.submit_time);
   }
   return backlog;
 }

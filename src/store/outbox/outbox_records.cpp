@@ -37,6 +37,8 @@ enum class RecordType : std::uint8_t {
   timed_segment = 25,
   clock = 26,
   fingerprints = 27,
+  /// `timed_segment` with its saved size. A release that cannot decompress must refuse the journal.
+  compressed_segment = 28,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -51,6 +53,7 @@ constexpr std::uint64_t kHeadersFlag = 4;
 constexpr std::uint64_t kExpiryFlag = 8;
 constexpr std::uint64_t kFingerprintFlag = 16;
 constexpr std::uint64_t kSubmitTimeFlag = 32;
+constexpr std::uint64_t kCompressedFlag = 64;
 /// Sums of two values up to this cannot overflow.
 constexpr std::uint64_t kMaxStoredCount = UINT64_MAX / 4;
 
@@ -82,8 +85,9 @@ StoredMessage decode_legacy_message(ByteReader& body) {
 
 MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_offset) {
   MessageHeader header{.sequence = read_sequence(body), .tag = body.read_varint()};
-  const std::uint64_t flags = body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag |
-                                               kExpiryFlag | kFingerprintFlag | kSubmitTimeFlag);
+  const std::uint64_t flags =
+      body.read_varint(kOrderedFlag | kDamagedFlag | kHeadersFlag | kExpiryFlag | kFingerprintFlag |
+                       kSubmitTimeFlag | kCompressedFlag);
   header.is_ordered = (flags & kOrderedFlag) != 0;
   header.is_damaged = (flags & kDamagedFlag) != 0;
   header.size = static_cast<std::uint32_t>(body.read_varint(kMaxEncodedMessageSize));
@@ -92,6 +96,10 @@ MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_off
   header.expiry_time = (flags & kExpiryFlag) != 0 ? body.read_varint() : 0;
   header.fingerprint = (flags & kFingerprintFlag) != 0 ? body.read_fixed<std::uint32_t>() : 0;
   header.submit_time = (flags & kSubmitTimeFlag) != 0 ? body.read_varint() : 0;
+  if ((flags & kCompressedFlag) != 0) {
+    header.saved_size =
+        static_cast<std::uint32_t>(body.read_varint(kMaxEncodedMessageSize - header.size));
+  }
   header.payload_offset = std::exchange(payload_offset, payload_offset + header.size);
   return header;
 }
@@ -110,9 +118,12 @@ StoredSegment decode_segment(RecordType type, ByteReader& body) {
   if (type >= RecordType::extended_segment) {
     segment.unordered_end = body.read_varint();
   }
-  if (type == RecordType::timed_segment) {
+  if (type >= RecordType::timed_segment) {
     segment.payload_size = body.read_varint(segment.charge);
     segment.last_submit_time = body.read_varint();
+  }
+  if (type == RecordType::compressed_segment) {
+    segment.saved_size = body.read_varint(kMaxStoredCount);
   }
   return segment;
 }
@@ -175,6 +186,7 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
     case RecordType::fingerprinted_segment:
     case RecordType::extended_segment:
     case RecordType::timed_segment:
+    case RecordType::compressed_segment:
       return decode_segment(type, body);
     case RecordType::clock:
       return StoredClock{body.read_varint(), body.read_varint(), body.read_varint()};
@@ -220,7 +232,8 @@ StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload)
           .expiry_time = header.expiry_time,
           .fingerprint = header.fingerprint,
           .submit_time = header.submit_time,
-          .omitted_size = is_damaged ? header.size : 0};
+          .omitted_size = is_damaged ? header.size : 0,
+          .saved_size = header.saved_size};
 }
 
 SharedPayload copy_payload(ByteSpan bytes) {
@@ -250,7 +263,8 @@ void RecordEncoder::add_record(const StoredMessage& message) {
       (message.is_ordered ? kOrderedFlag : 0) | (message.is_damaged ? kDamagedFlag : 0) |
       (message.has_headers ? kHeadersFlag : 0) | (message.expiry_time != 0 ? kExpiryFlag : 0) |
       (message.fingerprint != 0 ? kFingerprintFlag : 0) |
-      (message.submit_time != 0 ? kSubmitTimeFlag : 0));
+      (message.submit_time != 0 ? kSubmitTimeFlag : 0) |
+      (message.saved_size != 0 ? kCompressedFlag : 0));
   records_.write_varint(message.payload.bytes.size());
   records_.write_fixed(extend_crc32c(0, message.payload.bytes));
   if (message.expiry_time != 0) {
@@ -261,6 +275,9 @@ void RecordEncoder::add_record(const StoredMessage& message) {
   }
   if (message.submit_time != 0) {
     records_.write_varint(message.submit_time);
+  }
+  if (message.saved_size != 0) {
+    records_.write_varint(message.saved_size);
   }
   payloads_.push_back(message.payload.bytes);
 }
@@ -345,8 +362,9 @@ void RecordEncoder::add_record(const StoredClock& clock) {
 }
 
 void RecordEncoder::add_record(const StoredSegment& segment) {
-  records_.write_fixed(segment.payload_size ? RecordType::timed_segment
-                                            : RecordType::extended_segment);
+  records_.write_fixed(segment.saved_size != 0 ? RecordType::compressed_segment
+                       : segment.payload_size  ? RecordType::timed_segment
+                                               : RecordType::extended_segment);
   records_.write_fixed(segment.id);
   write_range(segment.sequences);
   records_.write_varint(segment.charge);
@@ -355,6 +373,9 @@ void RecordEncoder::add_record(const StoredSegment& segment) {
   if (segment.payload_size) {
     records_.write_varint(*segment.payload_size);
     records_.write_varint(segment.last_submit_time);
+  }
+  if (segment.saved_size != 0) {
+    records_.write_varint(segment.saved_size);
   }
 }
 

@@ -21,6 +21,7 @@ struct MessageHeader {
   std::uint64_t expiry_time = 0;
   std::uint32_t fingerprint = 0;
   std::uint64_t submit_time = 0;
+  std::uint32_t saved_size = 0;
 };
 
 /// Moves the messages below `sequences.end` from the journal to a segment file.
@@ -32,9 +33,11 @@ struct StoredSegment {
   std::uint64_t last_tag = 0;
   /// One past its last unordered message; 0 if it has none, or an earlier release wrote it.
   std::uint64_t unordered_end = 0;
-  /// The sum of its messages' sizes; empty if an earlier release wrote it.
+  /// The sum of its messages' stored sizes; empty if an earlier release wrote it.
   std::optional<std::uint64_t> payload_size;
   std::uint64_t last_submit_time = 0;
+  /// The sum over its messages.
+  std::uint64_t saved_size = 0;
 };
 
 /// The sequences that have outcomes.

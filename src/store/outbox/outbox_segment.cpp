@@ -15,6 +15,7 @@ void add_message(StoredSegment& segment, const auto& message, std::uint64_t size
   segment.sequences = {segment.charge == 0 ? sequence : segment.sequences.begin, sequence + 1};
   segment.charge += get_message_charge(size);
   segment.payload_size = segment.payload_size.value_or(0) + size;
+  segment.saved_size += message.saved_size;
   segment.last_submit_time = message.submit_time;
   segment.last_tag = message.tag;
   segment.unordered_end = message.is_ordered ? segment.unordered_end : sequence + 1;

@@ -52,6 +52,12 @@ struct StoredMessage {
   std::uint64_t submit_time = 0;
   /// Set only by a read that leaves `payload` empty: the size that was stored.
   std::uint32_t omitted_size = 0;
+  /// As in DataFrame.
+  std::uint32_t saved_size = 0;
+
+  std::uint32_t get_original_size() const {
+    return static_cast<std::uint32_t>(payload.bytes.size()) + omitted_size + saved_size;
+  }
 };
 
 /// Replaces the StoredMessage with the same sequence.
