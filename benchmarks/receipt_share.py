@@ -2,8 +2,8 @@
 """Measure which share of PostgreSQL's WAL and CPU the receipt log takes beside an indexed ledger.
 
 It runs pullwire-log-benchmark alternately without receipts and with the log, on a server in a
-temporary directory with `fsync` on. With --snapshot, it compares the log with and without a snapshot
-that stays open for the whole run, as that of pg_dump does.
+temporary directory with `fsync` on. With --snapshot, it compares the log with and without a
+snapshot that stays open for the whole run, as that of pg_dump does.
 """
 
 import argparse

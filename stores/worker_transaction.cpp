@@ -74,8 +74,8 @@ Status WorkerTransaction::handle_wait(Duration wait_time) {
 
 void WorkerTransaction::publish_keys(std::span<const std::string> keys) {
   if (std::exchange(has_published_keys_, !keys.empty()) != !keys.empty()) {
-    store_.get_activity().set_worker_keys(&connection_, keys);
-    store_.application_locks->set_keys(&connection_, keys, std::chrono::steady_clock::now());
+    store_.get_activity().set_worker_keys(worker_, keys);
+    store_.application_locks->set_keys(worker_, keys, std::chrono::steady_clock::now());
   }
 }
 

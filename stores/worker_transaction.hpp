@@ -10,9 +10,12 @@ namespace pullwire::sql {
 /// that block its claims.
 class WorkerTransaction final : public LogTransaction {
  public:
-  WorkerTransaction(ConsumerStore& store, Connection& connection, std::int64_t process_id)
+  /// `worker` is the same for all transactions of one worker.
+  WorkerTransaction(ConsumerStore& store, const void* worker, Connection& connection,
+                    std::int64_t process_id)
       : LogTransaction(store.get_database().dialect, connection, {}),
         store_(store),
+        worker_(worker),
         connection_(connection),
         process_id_(process_id) {}
   WorkerTransaction(const WorkerTransaction&) = delete;
@@ -41,6 +44,7 @@ class WorkerTransaction final : public LogTransaction {
   void publish_keys(std::span<const std::string> keys);
 
   ConsumerStore& store_;
+  const void* worker_;
   Connection& connection_;
   std::int64_t process_id_;
   std::span<const std::string> connection_keys_;
