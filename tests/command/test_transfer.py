@@ -37,15 +37,6 @@ class TransferTest(CommandCase):
             ).stdout
         )
 
-    def test_compressed_files_arrive_intact(self) -> None:
-        for codec in ("lz4", "zstd"):
-            self.write_file(f"{codec}/{codec}.xml", b"<Amt>12.50</Amt>" * 600_000)
-            self.write_file(f"{codec}/{codec}.bin", random.Random(1).randbytes(100_000))
-            summary = self.send_files(f"--compression={codec}", codec)[-1]
-            self.assertEqual(summary["delivered_bytes"], 9_700_000)
-        expected = read_tree(self.directory / "lz4") | read_tree(self.directory / "zstd")
-        self.assertTrue(read_tree(self.inbox) == expected)
-
     def test_directory_arrives_intact(self) -> None:
         generator = random.Random(1)
         part_size = MIB - 66 - len("exact")

@@ -2,6 +2,7 @@
 
 import pullwire
 from endpoint_case import EndpointCase
+from pullwire import sql
 
 TEXT = b"<Amt Ccy='EUR'>12.50</Amt>" * 40_000
 
@@ -23,3 +24,17 @@ class CompressionTest(EndpointCase):
     def test_unknown_codec_is_refused(self) -> None:
         with self.assertRaisesRegex(ValueError, "'gzip' is not a valid Compression"):
             self.open_sender(compression="gzip")
+
+    def test_sql_consumer_gets_the_original(self) -> None:
+        payloads: list[bytes] = []
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(self.directory / "ledger.db"),
+            listen=[self.address],
+            apply=lambda _, messages: payloads.extend(bytes(m.payload) for m in messages),
+        )
+        self.addCleanup(self.close_endpoint, consumer)
+        sender = self.open_sender(compression="zstd")
+        sender.connect("agg", [self.address]).send(TEXT)
+        self.assertEqual([c.outcome for c in self.take_completions(sender)], ["delivered"])
+        self.assertTrue(payloads == [TEXT])
