@@ -7,6 +7,7 @@
 #include <time.h>
 
 #define BATCH_CAPACITY 256
+#define BURST_BYTES (4 << 20)
 
 static double read_seconds(void) {
   struct timespec now;
@@ -72,10 +73,14 @@ static int run_sender(const pullwire_credentials* credentials, size_t size, char
   }
   uint64_t delivered_count = 0;
   for (const double end = read_seconds() + seconds; read_seconds() < end;) {
-    while (pullwire_connection_try_send(connection, payload, size, NULL, NULL) == PULLWIRE_OK) {
+    size_t sent_bytes = 0;
+    while (sent_bytes < BURST_BYTES &&
+           pullwire_connection_try_send(connection, payload, size, NULL, NULL) == PULLWIRE_OK) {
+      sent_bytes += size;
     }
-    pullwire_sender_poll_completions(sender, 10 * PULLWIRE_MILLISECOND, count_completion,
-                                     &delivered_count);
+    pullwire_sender_poll_completions(sender,
+                                     sent_bytes < BURST_BYTES ? 10 * PULLWIRE_MILLISECOND : 0,
+                                     count_completion, &delivered_count);
   }
   printf("%" PRIu64 "\n", delivered_count);
   pullwire_sender_free(sender);

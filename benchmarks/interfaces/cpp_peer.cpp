@@ -6,6 +6,8 @@ namespace pullwire {
 namespace {
 
 using Clock = std::chrono::steady_clock;
+/// Compressed messages could take a whole run to fill the send buffer.
+constexpr std::size_t kBurstBytes = 4_MiB;
 
 int run_receiver(const Credentials& credentials, std::size_t size) {
   Receiver receiver = *Receiver::open({.credentials = credentials,
@@ -35,9 +37,12 @@ int run_sender(const Credentials& credentials, std::size_t size, const char* add
   std::uint64_t delivered_count = 0;
   const auto end = Clock::now() + std::chrono::seconds(seconds);
   while (Clock::now() < end) {
-    while (connection.try_send(payload)) {
+    std::size_t sent_bytes = 0;
+    while (sent_bytes < kBurstBytes && connection.try_send(payload)) {
+      sent_bytes += size;
     }
-    for (Completion& completion : sender.poll_completions(std::chrono::milliseconds(10))) {
+    const std::chrono::milliseconds timeout(sent_bytes < kBurstBytes ? 10 : 0);
+    for (Completion& completion : sender.poll_completions(timeout)) {
       delivered_count += completion.outcome() == Outcome::delivered ? 1 : 0;
       completion.acknowledge();
     }

@@ -7,6 +7,8 @@ import time
 
 import pullwire
 
+BURST_BYTES = 4 * 2**20
+
 
 def consume_checked(messages: list[pullwire.Message], size: int) -> None:
     for message in messages:
@@ -42,9 +44,10 @@ def send_blocking(sender: pullwire.Sender, address: str, payload: bytes, seconds
     delivered_count = 0
     end = time.monotonic() + seconds
     while time.monotonic() < end:
-        while connection.try_send(payload):
-            pass
-        for completion in sender.poll_completions(0.01):
+        sent_bytes = 0
+        while sent_bytes < BURST_BYTES and connection.try_send(payload):
+            sent_bytes += len(payload)
+        for completion in sender.poll_completions(0.01 if sent_bytes < BURST_BYTES else 0):
             delivered_count += completion.outcome is pullwire.Outcome.DELIVERED
             completion.acknowledge()
     return delivered_count

@@ -49,6 +49,7 @@ MessageFlow::MessageFlow(const RunContext& context, std::uint32_t gateway,
       file_(std::move(file)),
       records_(file_.get_records()),
       is_awaited_(records_.size()),
+      awaited_bytes_(context.get_scenario(), context.get_scenario().seed),
       confirmed_count_(std::ranges::count_if(records_, has_outcome)) {
   for (const Event& event : context.get_scenario().events) {
     if (event.kind == EventKind::pause_gateways && event.selects_gateway(gateway)) {
@@ -158,7 +159,7 @@ void MessageFlow::handle_outcome(std::uint64_t index, Outcome outcome) {
   if (is_awaited_[index]) {
     is_awaited_[index] = false;
     --awaited_count_;
-    awaited_bytes_ -= record.size;
+    awaited_bytes_.remove_message(record);
   }
 }
 
@@ -177,7 +178,7 @@ void MessageFlow::handle_outbox_behind(std::uint64_t settled_index) {
 void MessageFlow::await_outcome(std::size_t index) {
   is_awaited_[index] = true;
   ++awaited_count_;
-  awaited_bytes_ += records_[index].size;
+  awaited_bytes_.add_message(records_[index]);
 }
 
 void MessageFlow::abandon_doubtful_messages() {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "lab/load/run_context.hpp"
+#include "lab/load/send_buffer_meter.hpp"
 #include "lab/load/transport.hpp"
 #include "lab/record/record_file.hpp"
 
@@ -31,7 +32,7 @@ class MessageFlow {
 
   bool was_connected() const { return was_connected_; }
   bool is_finished() const { return next_index_ == records_.size() && awaited_count_ == 0; }
-  std::uint64_t get_unconfirmed_bytes() const { return awaited_bytes_; }
+  std::uint64_t get_unconfirmed_bytes() const { return awaited_bytes_.get_bytes(); }
   std::uint64_t get_confirmed_count() const { return confirmed_count_; }
 
  private:
@@ -60,7 +61,7 @@ class MessageFlow {
   /// By index: the transport holds the message and has not reported its outcome.
   std::vector<bool> is_awaited_;
   std::size_t awaited_count_ = 0;
-  std::uint64_t awaited_bytes_ = 0;
+  SendBufferMeter awaited_bytes_;
   std::uint64_t confirmed_count_ = 0;
   /// A message due before this is late because of back-pressure or downtime.
   Duration excused_until_{};

@@ -13,8 +13,10 @@ namespace pullwire::sim {
 /// depends on its message.
 class PayloadSource {
  public:
+  static constexpr std::uint64_t kSeed = 1;
+
   explicit PayloadSource(std::uint32_t max_size, lab::PayloadKind kind = lab::PayloadKind::random)
-      : kind_(kind), buffer_(lab::generate_payload(1, {}, max_size + kOffsetCount)) {}
+      : kind_(kind), buffer_(lab::generate_payload(kSeed, {}, max_size + kOffsetCount)) {}
 
   /// Makes the random payloads shrink by factors from 1 to over 1,000. Call it before any other.
   void make_compressible() {
@@ -32,13 +34,13 @@ class PayloadSource {
 
   SharedPayload get_payload(lab::MessageKey key, std::uint32_t size) const {
     return kind_ == lab::PayloadKind::random ? SharedPayload{get_bytes(key, size), buffer_.owner}
-                                             : lab::generate_payload(1, key, size, kind_);
+                                             : lab::generate_payload(kSeed, key, size, kind_);
   }
 
   bool is_payload_of(lab::MessageKey key, std::uint32_t size,
                      std::span<const std::byte> payload) const {
     if (kind_ != lab::PayloadKind::random) {
-      return payload.size() == size && lab::verify_payload(1, key, payload, kind_);
+      return payload.size() == size && lab::verify_payload(kSeed, key, payload, kind_);
     }
     return payload.size() == size &&
            (size == 0 || std::memcmp(payload.data(), get_bytes(key, size).data(), size) == 0);

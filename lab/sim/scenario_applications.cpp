@@ -66,6 +66,7 @@ Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, Sender
       payloads_(ledger.get_payloads()),
       host_(environment, std::move(config), *this),
       thread_(host_.get_process(), {}, [this] { return submit_due_messages(); }),
+      empty_meter_(scenario, PayloadSource::kSeed),
       totals_{.gateway = host_.get_config().gateway} {
   for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count; ++aggregator) {
     connections_.push_back({.sends = ledger.get_sends(totals_.gateway, aggregator)});
@@ -93,7 +94,7 @@ void Gateway::abandon_accepted_messages() {
 }
 
 void Gateway::handle_start() {
-  unconfirmed_bytes_.assign(connections_.size(), 0);
+  unconfirmed_bytes_.assign(connections_.size(), empty_meter_);
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     Connection& connection = connections_[index];
     const RecoveredState recovered = host_.get_core().get_recovered_state(index);
@@ -104,7 +105,7 @@ void Gateway::handle_start() {
     connection.next_notice_index = connection.next_index;
     connection.is_blocked = false;
     for (const std::uint64_t tag : recovered.pending_tags) {
-      unconfirmed_bytes_[index] += connection.sends[tag].size;
+      unconfirmed_bytes_[index].add_message(connection.sends[tag]);
     }
   }
   thread_.wake();
@@ -114,9 +115,7 @@ void Gateway::handle_completion(const Completion::Data& completion) {
   lab::SendRecord& record = connections_[completion.connection_index].sends[completion.tag];
   record.record_outcome(environment_.get_elapsed().count(),
                         lab::to_recorded_outcome(completion.outcome));
-  // A recovered outcome was not counted.
-  std::uint64_t& unconfirmed_bytes = unconfirmed_bytes_[completion.connection_index];
-  unconfirmed_bytes -= std::min<std::uint64_t>(unconfirmed_bytes, record.size);
+  unconfirmed_bytes_[completion.connection_index].remove_message(record);
   host_.access_core().acknowledge_outcome(host_.read_clock(), completion.connection_index,
                                           completion.id.sequence);
 }
@@ -166,9 +165,9 @@ Duration Gateway::submit_to_connection(std::uint32_t index) {
       break;
     }
     record.record_acceptance(now.count());
-    unconfirmed_bytes_[index] += record.size;
+    unconfirmed_bytes_[index].add_message(record);
     totals_.max_send_buffer_bytes =
-        std::max(totals_.max_send_buffer_bytes, unconfirmed_bytes_[index]);
+        std::max(totals_.max_send_buffer_bytes, unconfirmed_bytes_[index].get_bytes());
   }
   return Duration::max();
 }

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "lab/load/consumer_model.hpp"
+#include "lab/load/send_buffer_meter.hpp"
 #include "lab/record/records.hpp"
 #include "lab/record/run_metadata.hpp"
 #include "lab/sim/application_store.hpp"
@@ -76,7 +77,8 @@ class Gateway final : public SenderApplication {
   Thread thread_;
   std::vector<Connection> connections_;
   /// Of each connection, in the current process.
-  std::vector<std::uint64_t> unconfirmed_bytes_;
+  std::vector<lab::SendBufferMeter> unconfirmed_bytes_;
+  const lab::SendBufferMeter empty_meter_;
   lab::GatewayTotals totals_;
 };
 

@@ -92,6 +92,24 @@ TEST_P(CompressionTest, MemoryBudgetBoundsTheOriginalSizes) {
   expect_delivered(pair.sender, kCount);
 }
 
+TEST_P(CompressionTest, ThreadsSendAndReceiveConcurrently) {
+  constexpr std::uint64_t kThreadCount = 3;
+  constexpr std::uint64_t kCount = 50;
+  EndpointPair pair({}, {.compression = GetParam()});
+  std::vector<std::jthread> threads;
+  for (std::uint64_t index = 0; index < kThreadCount; ++index) {
+    threads.emplace_back([&pair, index] {
+      for (std::uint64_t tag = index * kCount; tag < (index + 1) * kCount; ++tag) {
+        ASSERT_THAT(pair.connection.send(make_text(tag, 50_KiB), {.tag = tag}), IsOk());
+        Message message = receive_message(pair.receiver);
+        EXPECT_TRUE(std::ranges::equal(message.payload(), make_text(message.tag(), 50_KiB)));
+        message.consume();
+      }
+    });
+  }
+  expect_delivered(pair.sender, kThreadCount * kCount);
+}
+
 TEST_P(CompressionTest, OutboxIsReadAndSentAfterARestartWithAnotherSetting) {
   // The first messages are in segments, and the last ones in the journal.
   constexpr std::uint64_t kCount = 150;

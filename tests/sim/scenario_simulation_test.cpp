@@ -74,6 +74,22 @@ TEST(ScenarioSimulationTest, PausesAndStallsDelayMessagesForTheirLength) {
   }
 }
 
+TEST(ScenarioSimulationTest, FullSendBufferHoldsMoreCompressedMessages) {
+  std::vector<std::string> overrides = {"load.payload='payments'",
+                                        "gateways.0.send_buffer_mib=0.25"};
+  const auto sum_accept_delays = [&] {
+    std::int64_t time = 0;
+    const lab::CheckedRun run = simulate_and_check(make_event("stall_consumer"), overrides);
+    for (const lab::MessageRow& row : run.messages) {
+      time += row.accepted_ns - row.due_ns;
+    }
+    return time;
+  };
+  const std::int64_t uncompressed_wait = sum_accept_delays();
+  overrides.emplace_back("load.compression=true");
+  EXPECT_LT(sum_accept_delays(), uncompressed_wait / 2);
+}
+
 TEST(ScenarioSimulationTest, DurableEndsSurviveKills) {
   for (const std::string& event : {make_event("kill_gateways"), make_event("kill_aggregator"),
                                    make_event("kill_aggregator", "disk = \"stale\""),
