@@ -104,7 +104,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 
 | Decision | State |
 | --- | --- |
-| [The receiver's I/O threads: ticks, output pacing and cache misses](receiver-threads.md) | Current |
+| [The receiver's I/O threads: ticks, output pacing and cache misses](receiver-threads.md) | Current, and continued by [aggregator-cpu](aggregator-cpu.md) |
+| [The aggregator's CPU time per message](aggregator-cpu.md) | Current |
 | [The sender: wake-ups per message](sender-wake-ups.md) | Current |
 | [The gateway: CPU of a durable message, and of a group](gateway-cpu.md) | Current |
 | [Small messages: locks, system calls and cache lines](small-messages.md) | Current |

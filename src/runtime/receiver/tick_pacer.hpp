@@ -1,4 +1,4 @@
-// How long an I/O thread collects input before it runs again. See journal/receiver-threads.md.
+// How long an I/O thread collects input before it runs again. See journal/aggregator-cpu.md.
 #pragma once
 
 #include <cstddef>
