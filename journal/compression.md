@@ -17,12 +17,35 @@ the memory budget must hold when a message expands 1,000-fold, the I/O threads a
 | An earlier release | A flag in the message record and a new type of segment record, both of which it refuses. | A new log version would send every existing outbox through the import, which refuses any damage. |
 | The default | Off. A batch mixes a payer's text with other people's data, and its size can reveal that data. | |
 
+## What it gains and costs
+
+In the simulator, LZ4 alone takes the p99 of `peak-payments` from 62.9 to 53.0 ms, and the p99.9 from 125.9 to 82.8 ms (5 s, one seed, no codec time). On loopback it lowers one thread's
+throughput by 20 to 45%, and zstd by 55 to 80%; [compression.md](../docs/compression.md#figures) has the table. An earlier experiment cut the peak's sizes as LZ4 does, without a codec: CPU time per message
+fell from 64 to 41 µs at the aggregator, and from 243 to 173 µs at a gateway.
+
+Thread CPU time of `PayloadCodec` on 32 MiB of the lab's payloads, in one run on a loaded AMD EPYC:
+
+| Size | Codec | Ratio | Compress, µs | Decompress, µs | Failed attempt on random bytes, µs |
+| --- | --- | --- | --- | --- | --- |
+| 2 KiB | LZ4 | 1.58 | 3.6 | 0.9 | 1.1 |
+| 2 KiB | zstd 1 | 2.17 | 13.1 | 5.1 | 3.2 |
+| 64 KiB | LZ4 | 2.49 | 121 | 27 | 6.4 |
+| 64 KiB | zstd 1 | 3.94 | 204 | 45 | 12 |
+| 4 MiB | LZ4 | 2.53 | 7,450 | 1,210 | 450 |
+| 4 MiB | zstd 1 | 4.06 | 12,140 | 2,840 | 690 |
+
+Four runs of 10 gateways on real sockets, with pullwire and striped TCP, showed no violation. Three were invalid because the machine was loaded, so they give no comparison.
+
 ## Wrong guesses
 
 - The first version cleared each output block, because an LZ4 match at distance 0 was expected to copy the buffer's earlier contents, which are another sender's message.
   LZ4 1.9.4 writes zeros there: none of 7.5 million such blocks leaked a byte. The clearing is gone; a test and the fuzzer check the linked library.
+- The lab's checker compared a gateway's unconfirmed original bytes with its send buffer, and so failed any compressed run that filled the buffer. `SendBufferMeter` now compresses
+  the pending messages again once their sum exceeds the limit.
+- The interface benchmark polled for outcomes only when the send buffer was full. With compression that took a whole run, and the rates came out as multiples of 65,536.
 - Compressed seeds stalled twice in 2,760 runs. The cause was in the receipt log's reply pages, and not in compression.
 
 ## Checks
 
-Release 0.2.0 refused two outboxes with zstd messages, one with only a journal and one with segments, and changed neither. libFuzzer ran 98,000 inputs with ASan and UBSan without a finding.
+Release 0.2.0 refused two outboxes with zstd messages, one with only a journal and one with segments, and changed neither. libFuzzer ran 98,000 inputs with ASan and UBSan without a finding;
+the two codec libraries are not instrumented. The simulator catches four planted bugs.
