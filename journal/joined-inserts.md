@@ -18,9 +18,14 @@ An earlier prototype had `queue_batch`, for which the application wrote `INSERT 
 `InsertStatement` recognizes one narrow form, and all else runs unchanged, so a text that it does not understand costs only time. Values stay
 parameters. `ON CONFLICT DO UPDATE` is not joined, because it fails if two rows of a statement have the same key.
 
-A message often has rows in two tables, so joining only consecutive calls would join nothing. The tables are therefore filled in the order of
-their first use. That can break a foreign key if the first message has a child without a new parent. The batch is then split as after any
-failure, and a message that is alone is never reordered, so no valid message is rejected.
+The first version also joined rows that were not consecutive, table by table, and any expression without a subquery. A comparison with `execute`
+showed that this stored other values without an error.
+
+| Case | Effect | Rule now |
+| --- | --- | --- |
+| `currval` in a child's values or in its column's default | Every child got the batch's last parent. | Only consecutive rows are joined. An application can write one loop for each table. |
+| A `STABLE` function that reads the table | It saw no earlier row of its statement. | Function calls are declined, apart from a few built-in ones. |
+| A NULL as an operand | It took the type of other messages' values, so `coalesce($1, $2)` rounded an integer. | An operand needs a cast. |
 
 An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 µs at the server, one run each), so larger arrays would only use memory.
 

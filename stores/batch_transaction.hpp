@@ -52,9 +52,7 @@ class BatchTransaction final : public Transaction {
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
   std::span<Receipt> receipts_;
-  /// A message fails for good only when it is alone, and then its rows are never reordered.
-  InsertJoiner inserts_{std::bind_front(&BatchTransaction::append_statement, this),
-                        batch_.size() > 1};
+  InsertJoiner inserts_{std::bind_front(&BatchTransaction::append_statement, this)};
   bool has_replies_ = false;
   std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
   std::optional<Error> error_;

@@ -25,71 +25,45 @@ std::size_t count_bytes(const Row& row) {
 
 }  // namespace
 
-bool InsertJoiner::Group::can_take(const Row& row) const {
+bool InsertJoiner::can_join_row(const Row& row) const {
   const auto fits_type = [](const Value& value, std::size_t type) {
     return value.index() == type || value.index() == 0 || type == 0;
   };
-  return rows.empty() ||
-         (std::equal(row.begin(), row.end(), types.begin(), types.end(), fits_type) &&
-          bytes + count_bytes(row) <= kMaxGroupBytes);
-}
-
-InsertJoiner::Group* InsertJoiner::access_group(std::string_view text) {
-  if (const auto found = std::ranges::find(groups_, text, &Group::text); found != groups_.end()) {
-    return &*found;
-  }
-  std::optional<InsertStatement> statement =
-      text == declined_text_ ? std::nullopt : InsertStatement::parse(text);
-  if (!statement) {
-    declined_text_ = text;
-    return nullptr;
-  }
-  const auto found = std::ranges::find_if(groups_, [&](const Group& group) {
-    return group.statement.get_table_name() == statement->get_table_name();
-  });
-  if (found == groups_.end()) {
-    return &groups_.emplace_back(Group{std::string(text), std::move(*statement)});
-  }
-  // The rows of one table keep their order.
-  flush_rows();
-  return &(*found = {std::string(text), std::move(*statement)});
+  return std::equal(row.begin(), row.end(), types_.begin(), types_.end(), fits_type) &&
+         byte_count_ + count_bytes(row) <= kMaxGroupBytes;
 }
 
 void InsertJoiner::add_row(std::string_view text, Row parameters) {
-  Group* group = access_group(text);
-  if (group == nullptr || parameters.size() != group->statement.get_parameter_count()) {
+  if (text != text_ || !can_join_row(parameters)) {
     flush_rows();
-    queue_statement_({std::string(text), std::move(parameters)});
+  }
+  if (text != text_) {
+    text_ = text;
+    statement_ = InsertStatement::parse(text);
+  }
+  if (!statement_ || parameters.size() != statement_->get_parameter_count()) {
+    queue_statement_({text_, std::move(parameters)});
     return;
   }
-  if (!group->can_take(parameters) || (!may_reorder_ && group->rows.empty())) {
-    flush_rows();
-  }
-  group->types.resize(parameters.size());
+  types_.resize(parameters.size());
   for (std::size_t index = 0; index < parameters.size(); ++index) {
-    group->types[index] = std::max(group->types[index], parameters[index].index());
+    types_[index] = std::max(types_[index], parameters[index].index());
   }
-  group->bytes += count_bytes(parameters);
-  group->rows.push_back(std::move(parameters));
+  byte_count_ += count_bytes(parameters);
+  rows_.push_back(std::move(parameters));
 }
 
 void InsertJoiner::flush_rows() {
-  for (Group& group : groups_) {
-    flush_group(group);
-  }
-}
-
-void InsertJoiner::flush_group(Group& group) {
-  std::vector<Row> rows = std::exchange(group.rows, {});
+  std::vector<Row> rows = std::exchange(rows_, {});
   std::vector<bool> has_values;
-  for (const std::size_t type : std::exchange(group.types, {})) {
+  for (const std::size_t type : std::exchange(types_, {})) {
     has_values.push_back(type != 0);
   }
-  group.bytes = 0;
+  byte_count_ = 0;
   const auto array_count = static_cast<std::size_t>(std::ranges::count(has_values, true));
-  if (rows.size() <= 1 || array_count == 0) {
+  if (!statement_ || rows.size() <= 1 || array_count == 0) {
     for (Row& row : rows) {
-      queue_statement_({group.text, std::move(row)});
+      queue_statement_({text_, std::move(row)});
     }
     return;
   }
@@ -102,7 +76,7 @@ void InsertJoiner::flush_group(Group& group) {
     }
   }
   queue_statement_(
-      {.text = group.statement.format_array_statement(has_values), .batch = std::move(rows)});
+      {.text = statement_->format_array_statement(has_values), .batch = std::move(rows)});
 }
 
 }  // namespace pullwire::sql

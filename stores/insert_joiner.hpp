@@ -6,13 +6,12 @@
 
 namespace pullwire::sql {
 
-/// Collects the rows of each table, and passes them on in the order in which the tables were first
-/// used. That keeps a parent row ahead of its children. Not thread-safe.
+/// Joins consecutive rows that have the same text. It reorders none, since a default or a trigger
+/// may depend on the rows of another table. Not thread-safe.
 class InsertJoiner {
  public:
-  /// Without `may_reorder`, it joins only consecutive rows of one table.
-  InsertJoiner(std::function<void(Statement)> queue_statement, bool may_reorder)
-      : queue_statement_(std::move(queue_statement)), may_reorder_(may_reorder) {}
+  explicit InsertJoiner(std::function<void(Statement)> queue_statement)
+      : queue_statement_(std::move(queue_statement)) {}
 
   /// A statement that cannot be joined is passed on as it is, after the collected rows.
   void add_row(std::string_view text, Row parameters);
@@ -20,27 +19,16 @@ class InsertJoiner {
   void flush_rows();
 
  private:
-  /// The rows for one table, which all have the same text.
-  struct Group {
-    bool can_take(const Row& row) const;
-
-    std::string text;
-    InsertStatement statement;
-    std::vector<Row> rows;
-    /// For each parameter, the index of its alternative in Value. It is 0 while all are NULL.
-    std::vector<std::size_t> types;
-    std::size_t bytes = 0;
-  };
-
-  /// Returns the group for `text`, or null if `text` cannot be joined.
-  Group* access_group(std::string_view text);
-  void flush_group(Group& group);
+  bool can_join_row(const Row& row) const;
 
   std::function<void(Statement)> queue_statement_;
-  bool may_reorder_;
-  std::vector<Group> groups_;
-  /// The latest text that could not be joined, which need not be parsed again.
-  std::string declined_text_;
+  /// The text of the latest row, and its statement if it can be joined.
+  std::string text_;
+  std::optional<InsertStatement> statement_;
+  std::vector<Row> rows_;
+  /// For each parameter, the index of its alternative in Value. It is 0 while all are NULL.
+  std::vector<std::size_t> types_;
+  std::size_t byte_count_ = 0;
 };
 
 }  // namespace pullwire::sql

@@ -11,6 +11,11 @@ namespace {
 constexpr std::string_view kWhitespace = " \t\r\n";
 /// Each of these begins a subquery, or is valid only in VALUES.
 constexpr std::array<std::string_view, 4> kDeclinedKeywords{"select", "table", "values", "default"};
+/// The names that may precede a parenthesis. Any other may be a function that depends on earlier
+/// rows, as `currval` does.
+constexpr std::array<std::string_view, 12> kRowIndependentNames{
+    "cast",    "coalesce", "nullif",  "now",     "gen_random_uuid", "numeric",
+    "decimal", "char",     "varchar", "varying", "timestamp",       "timestamptz"};
 
 struct Token {
   bool is_name() const { return text[0] == '"' || (text[0] != '$' && is_word_character(text[0])); }
@@ -95,6 +100,28 @@ class TokenReader {
   std::span<const Token> tokens_;
 };
 
+/// Returns whether the token at `index` means the same in a joined statement. It is one of the
+/// expressions, and `depth` counts the parentheses and brackets around it.
+bool is_joinable_token(std::span<const Token> tokens, std::size_t index, int depth) {
+  const auto has_text = [&](std::size_t other_index, std::string_view text) {
+    return other_index < tokens.size() && tokens[other_index].text == text;
+  };
+  const Token& token = tokens[index];
+  if (token.is_parameter()) {
+    // In an array, a NULL has the type of the other rows' values. An operand must not depend on it.
+    const bool is_whole_expression = depth == 1 &&
+                                     (has_text(index - 1, "(") || has_text(index - 1, ",")) &&
+                                     (has_text(index + 1, ")") || has_text(index + 1, ","));
+    const bool is_cast = (has_text(index + 1, ":") && has_text(index + 2, ":")) ||
+                         (has_text(index - 2, "cast") && has_text(index + 1, "as"));
+    return parse_parameter_number(token.text) != 0 && (is_whole_expression || is_cast);
+  }
+  if (token.is_name() && has_text(index + 1, "(")) {
+    return std::ranges::count(kRowIndependentNames, token.text) != 0 && !has_text(index - 1, ".");
+  }
+  return std::ranges::count(kDeclinedKeywords, token.text) == 0;
+}
+
 bool is_joinable_tail(std::span<const Token> tokens) {
   if (!tokens.empty() && tokens.back().text == ";") {
     tokens = tokens.first(tokens.size() - 1);
@@ -125,20 +152,17 @@ std::optional<InsertStatement> InsertStatement::parse(std::string_view text) {
   }
 
   InsertStatement statement;
-  statement.table_name_ = table->text;
-  std::erase(statement.table_name_, '"');
   statement.head_ = text.substr(0, keyword->offset);
   std::size_t segment_offset = opening->offset + 1;
   for (int depth = 1; depth != 0;) {
     const Token* token = reader.take_token();
-    if (token == nullptr || std::ranges::count(kDeclinedKeywords, token->text) != 0) {
+    if (token == nullptr ||
+        !is_joinable_token(tokens, static_cast<std::size_t>(token - tokens.data()), depth)) {
       return std::nullopt;
     }
-    depth += (token->text == "(" ? 1 : 0) - (token->text == ")" ? 1 : 0);
+    depth += token->text == "(" || token->text == "[" ? 1 : 0;
+    depth -= token->text == ")" || token->text == "]" ? 1 : 0;
     const std::size_t number = token->is_parameter() ? parse_parameter_number(token->text) : 0;
-    if (token->is_parameter() && number == 0) {
-      return std::nullopt;
-    }
     if (number != 0 || depth == 0) {
       statement.expressions_.push_back(
           {std::string(text.substr(segment_offset, token->offset - segment_offset)), number});

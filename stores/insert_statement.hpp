@@ -11,13 +11,12 @@ namespace pullwire::sql {
 /// `INSERT INTO table [(columns)] VALUES (expressions) [ON CONFLICT ... DO NOTHING]`.
 class InsertStatement {
  public:
-  /// Returns nothing for any other form, and for expressions with a subquery or DEFAULT, which
-  /// would change their meaning. It also declines comments, backslashes and dollar quotes, whose
-  /// ends only a full lexer could find.
+  /// Returns nothing for any other form, and for expressions that would change their meaning: those
+  /// with a subquery, DEFAULT, a function call, or a parameter that is an operand without a cast.
+  /// It also declines comments, backslashes and dollar quotes, whose ends only a full lexer could
+  /// find.
   static std::optional<InsertStatement> parse(std::string_view text);
 
-  /// Returns the table's name in lower case, without its schema and quotes.
-  const std::string& get_table_name() const { return table_name_; }
   /// Returns the highest n of the parameters $n.
   std::size_t get_parameter_count() const { return parameter_count_; }
   /// Returns the statement that takes an array for each parameter whose element of `has_values` is
@@ -31,7 +30,6 @@ class InsertStatement {
     std::size_t parameter_number = 0;
   };
 
-  std::string table_name_;
   /// The text before VALUES, inside its parentheses, and after them.
   std::string head_;
   std::vector<Segment> expressions_;

@@ -12,14 +12,14 @@ constexpr const char* kInsertChild = "INSERT INTO children VALUES ($1)";
 
 TEST(InsertStatementTest, OnlyTheParametersOfTheExpressionsAreReplaced) {
   const auto statement = sql::InsertStatement::parse(
-      R"x(insert into Books."Values" (a, "b)") Values($2::numeric, 'it''s $1)', f($1, (a$1)), $3)
+      R"x(insert into Books."Values" (a, "b)") Values($2::numeric, 'it''s $1)', CAST($1 AS char(2)) || (a$1), $3)
           ON CONFLICT (a) DO NOTHING;)x");
   ASSERT_TRUE(statement);
-  EXPECT_EQ(statement->get_table_name(), "values");
   EXPECT_EQ(statement->get_parameter_count(), 3U);
   EXPECT_EQ(statement->format_array_statement({false, true, true}),
             R"x(insert into Books."Values" (a, "b)")  SELECT  pullwire_2 ::numeric, 'it''s $1)', )x"
-            "f( NULL , (a$1)),  pullwire_3  FROM (SELECT pg_catalog.unnest($1) AS pullwire_2, "
+            "CAST( NULL  AS char(2)) || (a$1),  pullwire_3  FROM (SELECT pg_catalog.unnest($1) AS "
+            "pullwire_2, "
             "pg_catalog.unnest($2) AS pullwire_3) AS pullwire_values \n"
             "          ON CONFLICT (a) DO NOTHING;");
 }
@@ -43,6 +43,14 @@ TEST(InsertStatementTest, OtherFormsAreDeclined) {
                            "INSERT INTO t VALUES ($1, E'\\' $2 \\'')",
                            "INSERT INTO t VALUES ($1 /* $2 */)",
                            "INSERT INTO t VALUES ($1 -- $2\n)",
+                           "INSERT INTO t VALUES ($1, lastval())",
+                           "INSERT INTO t VALUES ($1, books.now())",
+                           "INSERT INTO t VALUES ($1, \"Next\" (1))",
+                           "INSERT INTO t VALUES ($1 + 1)",
+                           "INSERT INTO t VALUES (1 + $1)",
+                           "INSERT INTO t VALUES (CAST(1 + $1 AS int))",
+                           "INSERT INTO t VALUES (coalesce($1, 1))",
+                           "INSERT INTO t VALUES (ARRAY[1, $1, 2])",
                            "INSERT INTO t VALUES ($0)",
                            "INSERT INTO t VALUES ($99999999999999999999999)"}) {
     EXPECT_FALSE(sql::InsertStatement::parse(text)) << text;
@@ -50,15 +58,12 @@ TEST(InsertStatementTest, OtherFormsAreDeclined) {
 }
 
 /// Returns the first letter of each statement's table, and its number of rows.
-std::string join_rows(bool may_reorder,
-                      const std::vector<std::pair<std::string, sql::Value>>& calls) {
+std::string join_rows(const std::vector<std::pair<std::string, sql::Value>>& calls) {
   std::string result;
-  sql::InsertJoiner joiner(
-      [&](const sql::Statement& statement) {
-        result += statement.text.at(std::string_view("INSERT INTO ").size());
-        result += std::to_string(std::max<std::size_t>(statement.batch.size(), 1));
-      },
-      may_reorder);
+  sql::InsertJoiner joiner([&](const sql::Statement& statement) {
+    result += statement.text.at(std::string_view("INSERT INTO ").size());
+    result += std::to_string(std::max<std::size_t>(statement.batch.size(), 1));
+  });
   for (const auto& [text, value] : calls) {
     joiner.add_row(text, {value});
   }
@@ -66,32 +71,24 @@ std::string join_rows(bool may_reorder,
   return result;
 }
 
-TEST(InsertJoinerTest, TablesAreReorderedOnlyIfThatIsAllowed) {
+TEST(InsertJoinerTest, OnlyConsecutiveRowsAreJoined) {
   const std::vector<std::pair<std::string, sql::Value>> calls{{kInsertParent, 1.0},
                                                               {kInsertChild, 1.0},
                                                               {kInsertChild, 1.0},
                                                               {kInsertParent, 1.0},
                                                               {kInsertChild, 1.0}};
-  EXPECT_EQ(join_rows(true, calls), "p2c3");
-  EXPECT_EQ(join_rows(false, calls), "p1c2p1c1");
+  EXPECT_EQ(join_rows(calls), "p1c2p1c1");
 }
 
 TEST(InsertJoinerTest, AnotherTextOrTypeKeepsTheOrderOfATable) {
   const std::string other_text = "INSERT INTO public.PARENTS (id) VALUES ($1)";
-  EXPECT_EQ(join_rows(true, {{kInsertParent, 1.0}, {other_text, 1.0}, {kInsertParent, 1.0}}),
-            "p1p1p1");
-  EXPECT_EQ(join_rows(true, {{kInsertParent, {}}, {kInsertParent, 1.0}, {kInsertParent, "a"}}),
-            "p2p1");
+  EXPECT_EQ(join_rows({{kInsertParent, 1.0}, {other_text, 1.0}, {kInsertParent, 1.0}}), "p1p1p1");
+  EXPECT_EQ(join_rows({{kInsertParent, {}}, {kInsertParent, 1.0}, {kInsertParent, "a"}}), "p2p1");
 }
 
-TEST(InsertJoinerTest, ParentsStayAheadAfterTheChildrenHaveFilledAStatement) {
+TEST(InsertJoinerTest, LargeRowsBeginAnotherStatement) {
   const std::string value(40_KiB, 'x');
-  EXPECT_EQ(join_rows(true, {{kInsertParent, 1.0},
-                             {kInsertChild, value},
-                             {kInsertChild, value},
-                             {kInsertParent, 1.0},
-                             {kInsertChild, "a"}}),
-            "p1c1p1c2");
+  EXPECT_EQ(join_rows({{kInsertChild, value}, {kInsertChild, value}, {kInsertChild, "a"}}), "c1c2");
 }
 
 template <typename Backend>
@@ -176,7 +173,6 @@ TYPED_TEST(JoinedInsertTest, OtherStatementsSeeTheEarlierRows) {
   EXPECT_EQ(this->query_value("SELECT sum(row_index) FROM ledger"), "9");
 }
 
-// The first message makes `children` the first table, so a joined batch fails.
 TYPED_TEST(JoinedInsertTest, AChildBeforeTheFirstParentRejectsNothing) {
   ASSERT_TRUE(this->backend_.execute_sql(
       "CREATE TABLE parents (id BIGINT PRIMARY KEY); INSERT INTO parents VALUES (0);"
@@ -207,6 +203,40 @@ TEST_F(PostgresJoinedInsertTest, ABatchTakesOneStatementAndKeepsItsOrder) {
   expect_delivered(sender_, 2);
   EXPECT_EQ(query_value("SELECT string_agg(tag::text, '' ORDER BY position) FROM entries"), "5391");
   EXPECT_EQ(query_value("SELECT count(DISTINCT cmin::text) FROM entries WHERE amount = 0.05"), "1");
+}
+
+TEST_F(PostgresJoinedInsertTest, CurrvalIsTheKeyOfTheMessagesOwnParent) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE TABLE parents (tag BIGINT, id SERIAL);"
+      "CREATE TABLE children (tag BIGINT, id INT DEFAULT currval('parents_id_seq'))"));
+  apply_batch(5, [](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.insert_row(kInsertParent, tag);
+    transaction.insert_row(kInsertChild, tag);
+    transaction.insert_row(kInsertChild, tag);
+  });
+  expect_delivered(sender_, 6);
+  EXPECT_EQ(query_value("SELECT count(*) FROM parents NATURAL JOIN children"), "10");
+}
+
+TEST_F(PostgresJoinedInsertTest, AStableFunctionSeesTheEarlierRows) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE TABLE entries (tag BIGINT, line BIGINT); CREATE FUNCTION count_entries() "
+      "RETURNS BIGINT STABLE LANGUAGE SQL AS 'SELECT count(*) FROM entries'"));
+  apply_batch(4, [](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.insert_row("INSERT INTO entries VALUES ($1, count_entries())", tag);
+  });
+  expect_delivered(sender_, 5);
+  EXPECT_EQ(query_value("SELECT string_agg(line::text, '' ORDER BY tag) FROM entries"), "0123");
+}
+
+TEST_F(PostgresJoinedInsertTest, ANullDoesNotTakeTheTypeOfAnotherMessagesValue) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE entries (amount NUMERIC)"));
+  apply_batch(2, [](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.insert_row("INSERT INTO entries VALUES (coalesce($1, $2))",
+                           tag == 1 ? sql::Value(0.5) : sql::Value(), INT64_MAX);
+  });
+  expect_delivered(sender_, 3);
+  EXPECT_EQ(query_value("SELECT max(amount)::text FROM entries"), std::to_string(INT64_MAX));
 }
 
 TEST_F(PostgresJoinedInsertTest, InvalidTextRejectsOnlyItsOwnMessage) {
