@@ -37,6 +37,7 @@ Those runs last 6 to 9 s. The whole scenarios have 1,522 and 2,618 with the fina
 - **The classes starved the group.** All its backlogs began young, and those that passed 1 s fell to an eighth of the link.
 - With a floor of 0.25 and that hysteresis, the hubs of `regional-outage` went from 87 to 855. They have 87 and 88 on seeds 1 and 2 with the final code.
 - A stop of the receiver and all gateways of `peak` for 300 ms costs 505 instead of 784.
+- **The first version made `incast` drop 0.13 to 0.16%,** because the end of a message got the lowest weight. A message in transfer now counts whole. A floor of 1 also ended the drops, but took `peak-restart` to 1,769.
 - **The cost:** the first 4 s of a lasting overload count as a recovery. In `near-and-distant` the distant senders' p50 rises from 248 to 826, and the p99 of all falls from 6,303 to 4,650.
 
 ## What remains

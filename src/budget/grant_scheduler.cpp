@@ -204,7 +204,8 @@ void GrantScheduler::queue_account(Instant now, AccountIndex index) {
        .bytes = std::min(
            account.get_ungranted_demand(),
            static_cast<std::uint64_t>(get_max_rate(demand) * to_seconds(demand.round_trip_time))),
-       .backlog = demand.backlog,
+       // The end of a large message must not get less than its start, or it would keep its memory.
+       .backlog = std::max(demand.backlog, demand.message_size),
        .name_share = demand.name_share});
 }
 

@@ -1,8 +1,41 @@
 // How fast the budget lets many senders drain a backlog.
+#include "lab/check/checker.hpp"
+#include "lab/sim/scenario_simulation.hpp"
 #include "tests/sim/world_fixture.hpp"
 
 namespace pullwire::sim {
 namespace {
+
+/// The round trips rise under a light load, and a burst that needs 10 ms of the link follows.
+constexpr std::string_view kGrantStallScenario = R"(
+name = "grant-stall"
+duration_s = 4
+aggregators = { link_mbit = 8000, link_buffer_kib = 4096 }
+gateways = [{ count = 600, paths = [{ rtt_ms = 20, mbit = 100 }] }]
+events = [
+  { at_s = 2, for_s = 1.2, kind = "set_path", rtt_ms = 60 },
+  { at_s = 2.5, kind = "burst", size_kib = 16 },
+]
+[load]
+messages_per_s = 100
+sizes = [{ weight = 0.8, min_kib = 2, max_kib = 8 }, { weight = 0.2, min_kib = 8, max_kib = 64 }]
+)";
+
+TEST(GrantStallTest, BurstAfterARiseOfTheRoundTripsGetsTheLink) {
+  for (const char* setting : {"seed=1", "seed=2", "events.1.at_s=2.8", "events.1.at_s=3.1"}) {
+    const auto scenario = lab::parse_scenario(kGrantStallScenario, "test", {setting});
+    ASSERT_TRUE(scenario) << scenario.error().message;
+    SimulationResult result = simulate_scenario(*scenario);
+    const auto run = lab::check_records(*scenario, result.metadata, std::move(result.records));
+    ASSERT_TRUE(run);
+    ASSERT_GT(run->messages.size(), 600U);
+    for (const lab::MessageRow& message : run->messages) {
+      if (message.size == 16_KiB) {
+        ASSERT_LT(message.confirmed_ns - message.due_ns, 300ms / 1ns) << setting;
+      }
+    }
+  }
+}
 
 using BacklogRecoveryTest = WorldTest;
 
