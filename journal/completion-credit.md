@@ -1,0 +1,67 @@
+# Completion credit
+
+This design is not merged; the last section says why. Figures are simulated. Latencies are p50 / p99 in ms of `peak` with four I/O threads, seconds 3 to 7, seed 1, one run each.
+
+## Problem
+
+Most messages exceed the standing credit of 3 kB, and wait for a grant. In a burst, that credit goes to the heads of messages that wait anyway.
+
+## Design
+
+A burst of messages of one size uses only the credit for that size. So the window has a bit for each of 15 size classes, and a backlog of an offered class leaves at once.
+For each class, `CompletionPlanner` ranks the senders by the waiting time that they would save, and adds them while `SizedBurstModel` keeps the queue within 80% of the buffer.
+On `peak`, every sender gets about 10 kB, and the busiest few dozen 50 kB.
+
+It applies among at least 32 names whose standing credit is at most 16 kB, to the senders with a message per second. For those:
+
+- A backlog that must wait forfeits the standing credit, and the early rate loses its part for the recent rate. That makes the room.
+- A withdrawal also ends the unspent grants.
+- At most four uses are unrepaid at a time, and the class counts all unrepaid bytes.
+
+For all senders, a backlog that has waited for conditional credit may spend 9 kB more.
+
+## What each part gains
+
+| Change, each on top of the one before | Latency |
+| --- | --- |
+| Before | 24.5 / 59.0 |
+| Classes alone | 22.7 / 58.5 |
+| Forfeiting | 21.9 / 58.2 |
+| The early rates take all the room of the forfeited credit | 21.9 / 57.6 |
+| No part for the recent rate | 22.3 / 58.4 |
+| 9 kB after the wait (alone on top of the classes: 22.8 / 59.1 to 22.5 / 58.4) | 22.3 / 57.4 |
+| Ranking by the mean latency instead of the tail | 21.9 / 57.9 |
+| A limit for each time bin instead of the peak, 80% of the buffer, an ordinary load of 0.8, and ending grants; eight uses | 21.1 / 57.6 |
+| Four uses, and the early rates take half of that room (chosen) | 21.9 / 58.1 |
+
+Seed 2 goes from 25.3 / 60.8 to 22.5 / 60.0. The p99.9 stays near 116.
+
+## Drops
+
+The sweep is 14 bursts of 10 to 192 KiB from all senders, on top of `peak`. Packets dropped, of 4.2 million:
+
+| | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| Before (seeds 1 and 2 in either order) | 579 | 1,506 | 0 |
+| The early rates take all the room (likewise) | 2,349 | 1,354 | |
+| Chosen | 0 | 1,304 | 0 |
+
+The remaining drops are in bursts of 10 and 13 KiB, as most were before. `incast` drops 59, 0 and 0 packets on seeds 1 to 3.
+
+## What failed
+
+- **Replacing the early rates** by classes: p99 62.9. With 60% of them, 59.7.
+- **A cost that rises at the latency target,** to favour the tail: 0.5 ms of p99 for 0.4 ms of p50.
+- **Draining the burst detector at the spare rate,** to see small bursts sooner: no fewer drops, and at 1.5 times that correction false alarms raised p99 to 63.
+- **More repair** (a residual of 0.002): 0.4 ms of p99 for 1.7% more bytes.
+- **An assumed load of 0.95:** p50 23.7, and the same drops.
+- **Classes among few senders** let them bypass their weights: 2.5 to 1 instead of 3 to 1.
+- **Counting only senders that have a class as forfeiting** never gave most of them a first class: p50 23.9.
+
+## Why it is not merged
+
+`OverloadTest.SchedulingDelayIsNoOverload` fails with it: the rate falls to 87% of the link's. There 60 senders send together every 10 ms, so the likely cause is that the link controller takes the queue of their completion credit for congestion.
+That was not traced. The fault simulator has not run with it.
+
+Nothing was measured on real sockets, with bursts from subsets, or with a burst that is sent message by message. A sender can raise its rank by sending many messages.
+Early credit that just meets a deadline gained 2.6 ms of p99 in an earlier prototype, and was not built.
