@@ -51,3 +51,27 @@ That is one run on the same loaded host.
 
 **Faults on real sockets.** Four members with 100 gateways and 6,000 messages/s had no violation under a kill and a pause of a member, a crash of the database and a promotion of its synchronous replica. The run was invalid
 by a generator lateness of 15 ms. The worst seconds had a p99 of 138 and 132 ms for the members. The database was away for 727 and 398 ms, and those had 1,032 and 1,309 ms.
+
+### On 32 quiet cores
+
+Three runs at `47107c1f`, which also has the array inserts, the kept plans and the hand-over without a store request. The server's data was on the host's disk, with `fsync` on.
+
+| `receipt_share.py` | Without receipts: µs; p50/p99, ms | With the log | Share of the CPU | Share of the WAL |
+| --- | --- | --- | --- | --- |
+| 8 members, 320,000 rows/s for 12 s | 9.8, 11.3, 10.8; 3.1/13 to 15 | 12.3, 13.5, 13.0; 3.2/29 to 45 | 20%, 17%, 17% | 9% |
+| 1 member, 40,000 rows/s for 8 s | 7.4, 7.5, 7.7; 2.2/4.0 | 10.4, 9.7, 9.8; 2.4/4.4 to 5.0 | 29%, 23%, 21% | 9% |
+
+Every run kept up with its rate. The higher p99 of eight members was not traced; it includes the start, at which 4,800 streams are checked out. These shares omit the receivers' ownership checks.
+
+| `peak-ledger`, alternating, all valid and without violations | p50, ms | p99, ms | Worst second's p99, ms |
+| --- | --- | --- | --- |
+| `639a5f2` | 122, 122, 114 | 433, 1,059, 338 | 641, 1,207, 644 |
+| `47107c1f` | 30.0, 30.7, 31.3 | 69, 79, 120 | 79, 135, 179 |
+
+The targets of 30 and 70 ms held in one run of three. The p99 rose with the time that the host stole, which was 0.2, 1.0 and 1.7 s.
+
+## A fault of this design
+
+A recall replays into the cached row and creates no page, so that the attach which caused it can read everything. That left more replies in a row than any write had left before. The next attach
+moved them to pages without writing the row, and every later attach then failed on the existing page. Two sweeps of the fault simulator found it in about one seed of a thousand; a first sweep of 500 seeds had not.
+`RepliesOutlastARecallAndSeveralAttaches` covers it.
