@@ -5,6 +5,7 @@
 
 #include "store/receipt_log/log_entries.hpp"
 #include "store/receipts/claims.hpp"
+#include "store/receipts/stream_replies.hpp"
 
 namespace pullwire {
 namespace {
@@ -152,6 +153,9 @@ class CheckoutResolver {
     for (auto& [stream_id, stream] : std::views::join(std::views::values(logs_))) {
       if (is_recalled(stream) && !stream.cached->is_damaged) {
         stream.cached->change_content<StreamRow>().checkout.reset();
+        // It writes no page: the rest of the transaction could neither list nor delete that.
+        StreamReplies(cache_, stream_id, *stream.cached)
+            .drop_replies(list_completed(stream.completed_sequence));
         recalled.emplace(stream_id, std::move(stream));
       }
     }

@@ -80,7 +80,7 @@ std::vector<OutcomeRun> StreamReplies::add_to_outcomes(std::vector<OutcomeRun> o
   return result;
 }
 
-void StreamReplies::compact_replies(const IntervalSet& completed) {
+void StreamReplies::drop_replies(const IntervalSet& completed) {
   const auto try_drop = [&](SequenceRange range) {
     const Interval* enclosing = std::ranges::lower_bound(completed, range.end, {}, &Interval::end);
     if (enclosing == completed.end() || enclosing->begin > range.begin) {
@@ -102,6 +102,10 @@ void StreamReplies::compact_replies(const IntervalSet& completed) {
   std::erase_if(index_.recent.replies, [&](const StoredReply& reply) {
     return try_drop({reply.sequence, reply.sequence + 1});
   });
+}
+
+void StreamReplies::compact_replies(const IntervalSet& completed) {
+  drop_replies(completed);
   // Pages of about equal size let `WriteResult::row_growth` count them without reading them.
   std::size_t size = 0;
   SequenceRange range;

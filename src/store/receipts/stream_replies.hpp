@@ -27,6 +27,7 @@ class StreamReplies {
   void request_pages(const IntervalSet& sequences);
   /// Gives each of the ascending `outcomes` its reply, or marks it as dropped. Splits runs.
   std::vector<OutcomeRun> add_to_outcomes(std::vector<OutcomeRun> outcomes);
+  void drop_replies(const IntervalSet& completed);
   /// Drops the replies of `completed`, and writes a page if the rest is large.
   void compact_replies(const IntervalSet& completed);
   void compact_replies(std::uint64_t completed_sequence) {
