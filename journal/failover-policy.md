@@ -78,8 +78,20 @@ A sender that is reverted to a snapshot from an outage does not know when its di
 
 `RestartedReceiverWithANewStoreCostsOnlyTheLease` now measures the wait from the first unanswered packet instead of the reset.
 
+## A second fault beside a degraded member
+
+A failover took the first receiver that answered. A member that had lost its connections for being slow answers, and reports no wait once it is idle. A failover now prefers
+a receiver that serves another connection of the sender. An idle member also reports the time of its store checks as its wait, so no connection returns to test a slow database link.
+
+On real sockets, with 40 gateways and four members, one member had a round trip of 200 ms to PostgreSQL for 20 s, and another was killed. One run each, on a shared machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Worst-second p99 after the kill | 9,021 ms | 464 ms |
+| Connections that attached at the slow member during its fault | 19 | 0 |
+
 ## What remains
 
-- Only a returning connection shows whether an idle member is fast again. With 120 gateways, one hub's failed return is nearly 1% of the load, so a lasting fault gave up to three later seconds of 200 to 520 ms.
+- Only a returning connection shows whether an idle member's link or application is fast again. With 120 gateways, one hub's failed return is nearly 1% of the load, so a lasting fault gave up to three later seconds of 200 to 520 ms.
 - With 12 gateways, the last ones need over 2 s to leave a degraded link, since the median needs four slow connections.
 - After a delay at all members, their peaks hold for up to 30 s, and a member that then turns slow keeps its load until its wait exceeds them.

@@ -53,8 +53,10 @@ void DelayReporter::finish_interval(Instant now) {
   report_.recurring_pause = pauses_.get_recurring_pause(now);
 }
 
-DelayReport DelayReporter::make_report(Instant now, double link_rate) const {
+DelayReport DelayReporter::make_report(Instant now, double link_rate, Duration store_time) const {
   DelayReport report = report_;
+  // Every outcome waits for the store, so a receiver without messages can show that it is slow.
+  report.peak_wait = std::max(report.peak_wait, store_time);
   report.idle_time = now - std::max(outcome_time_, now - kMaxReportedDelay);
   report.link_rate = static_cast<std::uint64_t>(link_rate);
   return report;

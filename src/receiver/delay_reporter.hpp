@@ -23,7 +23,8 @@ class DelayReporter {
   void finish_interval(Instant now);
 
   Duration get_lasting_wait() const { return report_.lasting_wait; }
-  DelayReport make_report(Instant now, double link_rate) const;
+  /// `store_time` is how long a request to the store takes.
+  DelayReport make_report(Instant now, double link_rate, Duration store_time) const;
 
  private:
   /// A wait that counts until `expiry_time`.

@@ -23,7 +23,8 @@ struct DelayReport {
   Duration lasting_wait{};
   Duration peak_median_wait{};
   /// The recent maximum of the wait that a tenth of the connections reach. It counts a wait for
-  /// the arrival only while the receiver's link limits the sender.
+  /// the arrival only while the receiver's link limits the sender. It is at least the time of a
+  /// request to a shared store.
   Duration peak_wait{};
   /// Since the latest outcome.
   Duration idle_time{};

@@ -159,7 +159,7 @@ class DelayReporterTest : public testing::Test {
       }
       reporter_.finish_interval(now_);
     }
-    return reporter_.make_report(now_, 0);
+    return reporter_.make_report(now_, 0, 0s);
   }
 
   Instant now_{1h};

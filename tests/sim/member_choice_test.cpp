@@ -99,6 +99,44 @@ TEST_F(MemberChoiceTest, MemberWithASlowApplicationLosesConnectionsWhoseOwnWaitI
   EXPECT_LE(count_moves(), kGatewayCount);
 }
 
+TEST_F(MemberChoiceTest, FailoverAvoidsAMemberThatTheGatewayHasLeft) {
+  start_world();
+  get_receiver(1).access_behavior().hold_time = {2s, 2s};
+  run_load(3s, 200ms);
+  ASSERT_EQ(count_connections(1), 0U);
+  const std::uint64_t attach_count = get_receiver(1).get_event_count(EventKind::connected);
+  world_->kill_receiver(0);
+  run_load(2s, 200ms);
+  EXPECT_EQ(count_connections(2), kGatewayCount * kMemberCount);
+  EXPECT_EQ(get_receiver(1).get_event_count(EventKind::connected), attach_count);
+}
+
+TEST_F(MemberChoiceTest, FailoverFromAFailedStoreAvoidsAMemberThatTheGatewayHasLeft) {
+  start_world();
+  get_receiver(1).access_behavior().hold_time = {2s, 2s};
+  run_load(3s, 200ms);
+  ASSERT_EQ(count_connections(1), 0U);
+  const std::uint64_t attach_count = get_receiver(1).get_event_count(EventKind::connected);
+  get_receiver(0).get_host().pause_store();
+  run_load(2s, 200ms);
+  EXPECT_EQ(count_connections(2), kGatewayCount * kMemberCount);
+  EXPECT_EQ(get_receiver(1).get_event_count(EventKind::connected), attach_count);
+  get_receiver(0).get_host().resume_store();
+}
+
+TEST_F(MemberChoiceTest, ConnectionsReturnOnlyOnceASlowStoreIsFastAgain) {
+  start_world();
+  get_receiver().get_host().set_extra_store_delay(1s);
+  run_load(6s, 200ms);
+  ASSERT_EQ(count_connections(0), 0U);
+  const std::uint32_t move_count = count_moves();
+  run_load(40s, 1s);
+  EXPECT_EQ(count_moves(), move_count);
+  get_receiver().get_host().set_extra_store_delay(0s);
+  run_load(70s, 2s);
+  EXPECT_EQ(count_connections(0), kGatewayCount);
+}
+
 TEST_F(MemberChoiceTest, SlowTransactionsAtEveryMemberMoveNothing) {
   start_world();
   for (std::uint32_t member = 0; member < kMemberCount; ++member) {

@@ -15,10 +15,16 @@ class StoreAvailability {
   void record_failure(Instant start_time);
   /// A check has had no result for `wait_time`, which excludes the pauses of this process.
   void record_wait(Instant now, Duration wait_time);
-  /// The checks pause, so the next one proves nothing about the time before it.
-  void clear_state() { *this = {}; }
+  /// The checks pause, so the next one proves nothing about the time before it. The check time
+  /// stays, since the first sender that returns needs it.
+  void clear_state() {
+    is_failing_ = false;
+    begin_time_.reset();
+  }
 
   bool is_failing() const { return is_failing_; }
+  /// Returns how long the recent checks have taken. A single outage adds about 100 ms at most.
+  Duration get_check_time() const { return smoothed_check_time_; }
   StoreReport make_report(Instant now) const;
 
  private:

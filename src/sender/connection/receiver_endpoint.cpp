@@ -477,4 +477,29 @@ void ReceiverEndpoint::close(Instant now, TransmitQueue& output) {
   output.move_datagrams(close_packets_);
 }
 
+std::optional<std::size_t> select_failover_target(std::span<ReceiverEndpoint* const> endpoints,
+                                                  std::size_t own_index, std::size_t first_index) {
+  enum class Health : std::uint8_t { failed_store, doubtful, good };
+  std::optional<std::size_t> best_index;
+  Health best_health = Health::failed_store;
+  for (std::size_t index = first_index; index < endpoints.size(); ++index) {
+    const ReceiverEndpoint& endpoint = *endpoints[index];
+    const SenderSession* session = endpoint.get_session();
+    if (index == own_index || session == nullptr || !session->is_answering()) {
+      continue;
+    }
+    // A slow receiver stops reporting a wait once its connections have left.
+    const bool is_good =
+        endpoint.has_attached_connection() && session->get_delays().lasting_wait < kSlowWait;
+    const Health health = endpoint.get_store_monitor().has_failed() ? Health::failed_store
+                          : is_good                                 ? Health::good
+                                                                    : Health::doubtful;
+    if (!best_index || health > best_health) {
+      best_index = index;
+      best_health = health;
+    }
+  }
+  return best_index;
+}
+
 }  // namespace pullwire

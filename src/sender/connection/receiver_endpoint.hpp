@@ -42,6 +42,7 @@ class ReceiverEndpoint {
   /// `attachment` must outlive `remove_attachment`, or its own end.
   void add_attachment(Attachment& attachment);
   bool has_attachments() const { return !attachments_.empty(); }
+  bool has_attached_connection() const;
   /// Detaches it with `error`, unless it has ended.
   void remove_attachment(Instant now, Attachment& attachment, const Error& error);
   /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
@@ -81,7 +82,6 @@ class ReceiverEndpoint {
   void handle_refusal(Instant now, Attachment& attachment, const Error& error);
   void end_attachment(Instant now, Attachment& attachment, const Error& error);
   void end_session(Instant now, const Error& error);
-  bool has_attached_connection() const;
 
   /// Sends the requests that are due in the session. Returns when it should next be called.
   Instant start_attaches(Instant now);
@@ -121,5 +121,12 @@ class ReceiverEndpoint {
   /// Close frames that wait for the next `poll_transmit`.
   TransmitQueue close_packets_;
 };
+
+/// Returns the index of the answering receiver that should replace the one at `own_index`: the
+/// first with a working store, no lasting wait and another connection of this sender; otherwise the
+/// first with a working store; otherwise the first. Indexes below `first_index` are excluded.
+std::optional<std::size_t> select_failover_target(std::span<ReceiverEndpoint* const> endpoints,
+                                                  std::size_t own_index,
+                                                  std::size_t first_index = 0);
 
 }  // namespace pullwire

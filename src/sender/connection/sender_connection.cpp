@@ -421,7 +421,7 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
     select_next_receiver();
   } else {
     // Each member's own connection tries it. If none has an answer, the cause is common to all.
-    receiver_index_ = find_open_alternative().value_or(0);
+    receiver_index_ = select_failover_target(endpoints_, receiver_index_).value_or(0);
   }
   // Only a whole round of failures backs off, so that a bad receiver does not delay a healthy one.
   const Duration backoff =
@@ -476,7 +476,7 @@ void SenderConnection::handle_detach(Instant now, const Error& error) {
     policy_.raise_return_backoff(is_drain_forced_);
     return;
   }
-  if (const auto index = find_open_alternative(); index && !is_fenced) {
+  if (const auto index = select_failover_target(endpoints_, receiver_index_); index && !is_fenced) {
     receiver_index_ = *index;
     return;
   }

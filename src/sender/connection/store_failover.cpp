@@ -44,14 +44,8 @@ void StoreFailover::stop_search(Instant now) {
 }
 
 std::optional<std::size_t> StoreFailover::find_candidate(std::size_t own_index) const {
-  for (std::size_t index = first_index_; index < endpoints_.size(); ++index) {
-    const SenderSession* session = endpoints_[index]->get_session();
-    if (index != own_index && session != nullptr && session->is_answering() &&
-        !endpoints_[index]->get_store_monitor().has_failed()) {
-      return index;
-    }
-  }
-  return std::nullopt;
+  const auto index = select_failover_target(endpoints_, own_index, first_index_);
+  return index && !endpoints_[*index]->get_store_monitor().has_failed() ? index : std::nullopt;
 }
 
 StoreFailover::Decision StoreFailover::compare_stores(Instant now, std::size_t own_index,

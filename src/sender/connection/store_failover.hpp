@@ -34,7 +34,7 @@ class StoreFailover {
   void stop_search(Instant now);
 
  private:
-  /// Returns the first other receiver that answers and reports no failure. Taking the one whose
+  /// Returns `select_failover_target`, unless that receiver reports a failure. Taking the one whose
   /// proof arrives first would send all connections of a member to the same one.
   std::optional<std::size_t> find_candidate(std::size_t own_index) const;
   /// Selects the receiver with `index` once it has proved that its store is the better one.
