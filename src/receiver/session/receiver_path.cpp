@@ -74,6 +74,11 @@ void ReceiverPath::write_ack(Instant now, std::uint8_t path_index, ByteWriter& w
   }
   AckFrame frame{.path_index = path_index, .delay = now - highest_arrival_time_};
   received_packets_.fill_ack_ranges(frame);
+  // `repeat_ack` may be called for a path that has had no packet.
+  if (frame.range_count == 0) {
+    ack_repeat_count_ = 0;
+    return;
+  }
   while (frame.range_count > 1 && get_max_size(frame) > writer.get_remaining() / 4) {
     --frame.range_count;
   }
