@@ -88,7 +88,7 @@ On real sockets, with 40 gateways and four members, one member had a round trip 
 | | Before | After |
 | --- | --- | --- |
 | Worst-second p99 after the kill | 9,021 ms | 464 ms |
-| Connections that attached at the slow member during its fault | 19 | 0 |
+| Attaches at the slow member after its connections had left | 15 | 0 |
 
 ## What remains
 
