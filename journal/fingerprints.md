@@ -108,6 +108,9 @@ The restating costs less than the noise of a loaded machine. A commit of one mes
 **A false `delivered` that this work found.** A destroyed message has no fingerprint, so it took any verdict, silently. It then counted as confirmed, and so as a proof of the earlier messages of its run. After a revert,
 an earlier message that the receiver still held got the discarded run's verdict (`VerdictOfADestroyedMessageProvesNoEarlierOne`). A range whose fingerprint the sender cannot compare is now synced as ambiguous, like a foreign one.
 
+**Another one that a review found.** A range can also end at a confirmed, ambiguous message whose fingerprint the sender has dropped. A pending message in it ended as `unknown`, and then proved the earlier ones
+of another state of the store (`UnknownOutcomeProvesNoEarlierMessage`). Marking the whole range at the attach gave needless `unknown` outcomes, so such a message now becomes ambiguous when it gets an outcome without a proof.
+
 **What stays undecidable.** Let the receiver have no sample from an intact message `m` up to the first destroyed one, and let the damage also destroy the copies of the fingerprints that it has sampled after `m`.
 In execution A, the sender stores and transmits all of these messages, and is killed. In execution B, a discarded run transmits the same messages as in A. The sender is reverted to just before `m`, stores other messages, and is killed
 before it hears from the receiver. Call A' the execution A with the messages of B's reverted run. The sender's disks after A' and B are equal, and the receiver's rows differ only in fingerprints that the sender has lost. For a suitable

@@ -120,5 +120,61 @@ TEST(StoreReturnBoundTest, RangeWithoutAProofLeavesItsPendingMessageProvable) {
   EXPECT_EQ(deployment.outcomes.at(kTag), Outcome::delivered);
 }
 
+class RevertedStoreReturnTest : public RevertTest {
+ protected:
+  /// Sends `count` unordered messages, and settles those whose index is not selected by `is_held`.
+  static void settle_new_messages(Deployment& deployment, std::uint64_t first_tag,
+                                  std::uint64_t count,
+                                  const std::function<bool(std::uint64_t index)>& is_held) {
+    deployment.is_holding = true;
+    deployment.is_ordered = false;
+    deployment.payload_size = 10;
+    deployment.send_messages(first_tag, count);
+    deployment.run_for(10s);
+    settle_held_messages(deployment, [&](std::uint64_t tag) {
+      return tag >= first_tag && !is_held(tag - first_tag);
+    });
+    deployment.run_for(2s);
+  }
+};
+
+TEST_P(RevertedStoreReturnTest, UnknownOutcomeProvesNoEarlierMessage) {
+  constexpr std::uint64_t kDiscardedTag = 100'000;
+  constexpr std::uint64_t kRevertedTag = 200'000;
+  // The outbox keeps no fingerprint of a completed message that is this far behind a pending one.
+  run_before_snapshot([](Deployment& deployment) {
+    settle_new_messages(deployment, 100, kRetainedFingerprintCount + 5000,
+                        [](std::uint64_t index) { return index == 0; });
+  });
+  // The discarded run leaves two states of the first store. With so many gaps, each keeps only the
+  // ends of its runs. One has a run that ends at index 302, and the other a run from 301 to 304.
+  settle_new_messages(original_, kDiscardedTag, 5000, [](std::uint64_t /*index*/) { return true; });
+  const lab::DiskImage initial_state = original_.receiver.get_disk().take_snapshot();
+  original_.environment.get_fabric().set_max_return_size(0);
+  settle_held_messages(original_,
+                       [](std::uint64_t tag) { return tag >= kDiscardedTag && tag % 5 != 3; });
+  original_.run_for(1s);
+  const lab::DiskImage other_state = replace_store(original_, initial_state);
+  original_.environment.get_fabric().set_max_return_size(SIZE_MAX);
+  original_.run_for(10s);
+  settle_held_messages(original_, [](std::uint64_t tag) { return tag % 5 != 0; });
+  original_.run_for(1s);
+  // The reverted sender gets the outcomes of all other messages from a second store.
+  replace_store(snapshots_[0], {});
+  settle_new_messages(snapshots_[0], kRevertedTag, 5000,
+                      [](std::uint64_t index) { return index == 300 || index == 302; });
+  revert_sender();
+  restart_sender();
+  run_for(10s);
+  ASSERT_EQ(sending_->outcomes.at(kRevertedTag + 302), Outcome::unknown);
+  ASSERT_FALSE(sending_->outcomes.contains(kRevertedTag + 300));
+  restart_sender(true);
+  replace_store(original_, other_state);
+  run_for(10s);
+  EXPECT_EQ(sending_->outcomes.at(kRevertedTag + 300), Outcome::unknown);
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, RevertedStoreReturnTest, testing::Values(true));
+
 }  // namespace
 }  // namespace pullwire::sim

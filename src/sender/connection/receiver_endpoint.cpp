@@ -221,7 +221,7 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
       (*found)->history->record_verdicts(now, frame.runs);
       bool is_retained = true;
       for (const OutcomeRun& run : frame.runs) {
-        (*found)->revert_detector->mark_unproven_messages(run);
+        (*found)->revert_detector->mark_unproven_messages(now, run);
         is_retained &= (*found)->ledger->apply_outcomes(now, run);
         (*found)->wait_meter.record_outcome(now, run.sequences.end);
       }

@@ -198,6 +198,7 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   }
   // A later outcome may carry the fingerprint of a confirmed message, which the reply omits.
   compared_sequences_ = proven_sequences_ = confirmed;
+  incomparable_sequences_ = {};
   IntervalSet ambiguous;
   for (std::size_t index = 0; index < ranges.size(); ++index) {
     compared_sequences_.insert(ranges[index].sequences);
@@ -209,6 +210,8 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
       flag_untransmitted_messages(ranges[index].sequences);
     } else if (origins[index] == Origin::foreign || ranges[index].is_truncated || is_destroyed) {
       ambiguous.insert(ranges[index].sequences);
+    } else if (ranges[index].value != 0) {
+      incomparable_sequences_.insert(ranges[index].sequences);
     }
   }
   history_.add_ambiguous_sequences(now, ambiguous);
@@ -242,11 +245,7 @@ bool RevertDetector::needs_attach(const OutcomeRun& run) const {
          !compared_sequences_.contains(sequence);
 }
 
-void RevertDetector::mark_unproven_messages(const OutcomeRun& run) const {
-  // The other verdicts are true of every message that has the id.
-  if (run.verdict != Verdict::consumed && run.verdict != Verdict::rejected) {
-    return;
-  }
+void RevertDetector::mark_unproven_messages(Instant now, const OutcomeRun& run) const {
   const auto [sequence, value] = run.proof;
   const SendQueue& queue = ledger_.get_queue();
   const OutgoingMessage& message = queue.get_message(sequence);
@@ -262,7 +261,14 @@ void RevertDetector::mark_unproven_messages(const OutcomeRun& run) const {
   IntervalSet sequences;
   sequences.insert({std::max(run.sequences.begin, is_match ? sequence + 1 : 0), run.sequences.end});
   for (const Interval& range : sequences.subtract(proven_sequences_)) {
-    ledger_.mark_unproven(range);
+    // The other verdicts are true of every message that has the id.
+    if (run.verdict == Verdict::consumed || run.verdict == Verdict::rejected) {
+      ledger_.mark_unproven(range);
+    }
+    if (const IntervalSet ambiguous = incomparable_sequences_.intersect(range);
+        !ambiguous.empty()) {
+      history_.add_ambiguous_sequences(now, ambiguous);
+    }
   }
 }
 

@@ -38,7 +38,7 @@ class RevertDetector {
   /// verdict that the receiver has kept from an earlier ownership. Only an attach can compare it.
   bool needs_attach(const OutcomeRun& run) const;
   /// Marks the messages of `run` that no fingerprint proves. Call it before the ledger gets `run`.
-  void mark_unproven_messages(const OutcomeRun& run) const;
+  void mark_unproven_messages(Instant now, const OutcomeRun& run) const;
   /// Follows the result `reverted`. Moves the messages that differ to a new stream, and returns the
   /// successor of `instance_id`.
   UniqueId restart_stream(Instant now, const UniqueId& instance_id);
@@ -93,6 +93,9 @@ class RevertDetector {
   /// receiver has of another history, unless they are ambiguous.
   IntervalSet compared_sequences_;
   IntervalSet proven_sequences_;
+  /// The ranges of that reply whose fingerprint the sender no longer has. A later outcome may still
+  /// prove one of their messages, and any other outcome makes it ambiguous.
+  IntervalSet incomparable_sequences_;
   std::uint64_t diverged_sequence_ = 0;
   /// This sender's fingerprint of that message, or 0.
   std::uint32_t diverged_fingerprint_ = 0;
