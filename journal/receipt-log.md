@@ -75,3 +75,12 @@ The targets of 30 and 70 ms held in one run of three. The p99 rose with the time
 A recall replays into the cached row and creates no page, so that the attach which caused it can read everything. That left more replies in a row than any write had left before. The next attach
 moved them to pages without writing the row, and every later attach then failed on the existing page. Two sweeps of the fault simulator found it in about one seed of a thousand; a first sweep of 500 seeds had not.
 `RepliesOutlastARecallAndSeveralAttaches` covers it.
+
+## Found by an independent tester
+
+The tester, a model, ran groups of real processes under faults of the members, the gateways and PostgreSQL. It found no repeated, missing or reordered row.
+
+| Fault | Cause and fix |
+| --- | --- |
+| After a member and a gateway with an outbox in memory were killed together, a stream's row kept 1.9 MB of replies that the sender already had. | Only a fold dropped replies, and a lost stream gets no further one. A recall now drops them too; that row then had 49 KB. |
+| With a frozen database, `close` with a timeout of 2 s took 12 to 19 s, against 2 s in release 0.2.0. | Each worker waited for its fold and its retirement. It now waits only until the deadline, and the destructor joins that thread. It takes 2 to 3 s. |

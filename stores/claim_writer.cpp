@@ -94,9 +94,12 @@ class LogClaimWriter final : public ClaimWriter {
     }
   }
 
-  void close() override {
-    handle_closed_connection();
-    folder_.finish_retirements();
+  void close(const std::function<bool()>& is_past_deadline) override {
+    if (!is_past_deadline()) {
+      handle_closed_connection();
+      folder_.finish_retirements(is_past_deadline);
+    }
+    folder_.request_stop();
   }
 
  private:

@@ -27,8 +27,9 @@ class ClaimWriter {
   virtual void handle_closed_connection() {}
   /// Call it periodically while there are no messages.
   virtual void maintain_claims() {}
-  /// Saves the next owners of its connections some work.
-  virtual void close() {}
+  /// Saves the next owners of its connections some work, until `is_past_deadline` returns true. A
+  /// transaction may then still be running, and the destructor waits for it.
+  virtual void close(const std::function<bool()>& /*is_past_deadline*/) {}
 };
 
 std::unique_ptr<ClaimWriter> create_claim_writer(ConsumerStore& store);

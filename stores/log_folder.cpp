@@ -6,6 +6,8 @@ namespace pullwire::sql {
 namespace {
 
 constexpr Duration kRetirementRetryInterval = 250ms;
+/// Another thread may move the deadline of `finish_retirements`.
+constexpr Duration kDeadlinePollInterval = 10ms;
 constexpr Duration kCollectionInterval = 3 * kMaxFoldInterval;
 
 }  // namespace
@@ -39,14 +41,18 @@ void LogFolder::retire_current_log() {
   changed_.notify_one();
 }
 
-void LogFolder::finish_retirements() {
-  thread_ = {};
-  retire_former_logs();
+void LogFolder::finish_retirements(const std::function<bool()>& is_past_deadline) {
+  std::unique_lock lock(mutex_);
+  has_request_ = is_finishing_ = true;
+  changed_.notify_one();
+  while (thread_.joinable() && !has_finished_ && !is_past_deadline()) {
+    changed_.wait_for(lock, kDeadlinePollInterval);
+  }
 }
 
-bool LogFolder::retire_former_logs() {
+bool LogFolder::retire_former_logs(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  while (!former_logs_.empty()) {
+  while (!former_logs_.empty() && !stop_token.stop_requested()) {
     const LogId log_id = former_logs_.back();
     lock.unlock();
     // A damaged log stays, and must not keep this thread busy.
@@ -57,7 +63,7 @@ bool LogFolder::retire_former_logs() {
     lock.lock();
     std::erase(former_logs_, log_id);
   }
-  return true;
+  return former_logs_.empty();
 }
 
 void LogFolder::run_thread(const std::stop_token& stop_token) {
@@ -74,12 +80,20 @@ void LogFolder::run_thread(const std::stop_token& stop_token) {
     has_request_ = false;
     const std::optional<LogId> log_id = current_log_;
     const std::uint64_t last_index = last_index_;
+    const bool is_last_attempt = is_finishing_;
     lock.unlock();
-    has_former_log = !retire_former_logs();
-    if (log_id) {
+    has_former_log = !retire_former_logs(stop_token);
+    if (is_last_attempt) {
+      lock.lock();
+      has_finished_ = true;
+      changed_.notify_one();
+      return;
+    }
+    if (log_id && !stop_token.stop_requested()) {
       std::ignore = fold_log(store_, *log_id, last_index);
     }
-    if (const Clock::time_point now = Clock::now(); now >= collection_time) {
+    if (const Clock::time_point now = Clock::now();
+        now >= collection_time && !stop_token.stop_requested()) {
       std::ignore = collector.retire_dead_logs(store_, now);
       collection_time = now + kCollectionInterval;
     }

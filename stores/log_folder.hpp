@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <thread>
 
@@ -21,23 +22,28 @@ class LogFolder {
   void request_fold(std::uint64_t last_index);
   /// Requires that there is a current log.
   void retire_current_log();
-  /// Stops the thread, and tries once more to retire each former log.
-  void finish_retirements();
+  /// Lets the thread try once more to retire each former log, and waits until it has ended or
+  /// `is_past_deadline` returns true.
+  void finish_retirements(const std::function<bool()>& is_past_deadline);
+  /// The thread begins no further transaction. Only the destructor waits for a running one.
+  void request_stop() { thread_.request_stop(); }
 
  private:
   using Clock = std::chrono::steady_clock;
 
   void run_thread(const std::stop_token& stop_token);
   /// Returns whether none is left.
-  bool retire_former_logs();
+  bool retire_former_logs(const std::stop_token& stop_token);
 
   ReceiptStore& store_;
-  /// Guards the four members below.
+  /// Guards the six members below.
   std::mutex mutex_;
   std::optional<LogId> current_log_;
   std::uint64_t last_index_ = 0;
   std::vector<LogId> former_logs_;
   bool has_request_ = false;
+  bool is_finishing_ = false;
+  bool has_finished_ = false;
   std::condition_variable_any changed_;
   std::jthread thread_;
 };

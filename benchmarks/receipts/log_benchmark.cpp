@@ -134,7 +134,7 @@ std::vector<float> run_worker(sql::ConsumerStore& store, std::size_t worker_inde
     }
   }
   if (claim_writer) {
-    claim_writer->close();
+    claim_writer->close([] { return false; });
   }
   return latencies;
 }

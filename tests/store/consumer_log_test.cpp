@@ -1,4 +1,6 @@
 // A PostgreSQL consumer's receipt log: recalls during `apply`, frozen workers and lost connections.
+#include <future>
+
 #include "tests/store/consumer_fixture.hpp"
 
 namespace pullwire {
@@ -6,7 +8,7 @@ namespace {
 
 struct LogBackend : PostgresBackend {
   Result<Consumer> open_consumer(ConsumerOptions options) const {
-    return postgres::open_consumer({connection_string}, std::move(options));
+    return postgres::open_consumer({connection_string, 2 * kTestTimeout}, std::move(options));
   }
 
   std::string connection_string = server.get_connection_string();
@@ -103,6 +105,16 @@ TEST_P(ConsumerLog, ALostConnectionReplacesTheLogAndCloseLeavesNone) {
   ASSERT_THAT(consumer_->close(kTestTimeout), IsOk());
   EXPECT_EQ(list_logs(), "");
   EXPECT_EQ(list_tags(), "1 2");
+}
+
+TEST_P(ConsumerLog, CloseWaitsForABlockedRetirementOnlyUntilItsTimeout) {
+  open_consumer({.apply = insert_messages});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  ASSERT_TRUE(backend_.execute_sql("BEGIN; LOCK pullwire_rows"));
+  auto result = std::async(std::launch::async, [this] { return consumer_->close(200ms); });
+  EXPECT_EQ(result.wait_for(kTestTimeout), std::future_status::ready);
+  ASSERT_TRUE(backend_.execute_sql("ROLLBACK"));
 }
 
 INSTANTIATE_TEST_SUITE_P(Sessions, ConsumerLog,
