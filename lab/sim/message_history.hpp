@@ -74,7 +74,7 @@ struct MessageHistory {
   std::optional<Duration> first_settled_time;
   std::set<Verdict> stored_verdicts;
   bool was_receipt_lost = false;
-  /// Whether a restore has replaced a committed verdict with the `consumed` of an earlier history.
+  /// Whether `stored_verdict` is a `consumed` that a restore has put in place of another verdict.
   bool was_effect_restored = false;
   /// Whether later rejections have made its verdict `forgotten`.
   bool was_verdict_trimmed = false;

@@ -151,11 +151,12 @@ void StoreOracle::change_verdict(Tag tag, std::optional<Verdict> verdict) {
                      verdict ? static_cast<int>(*verdict) : -1, tag);
   if (is_rollback_due_) {
     message.was_receipt_lost |= message.stored_verdict.has_value();
-    message.was_effect_restored |= message.stored_verdict && verdict == Verdict::consumed;
     message.is_receipt_lost = !verdict;
   } else if (const char* problem = find_invalid_change(message, verdict)) {
     environment_.report_violation(fmt::format("{} (tag {})", problem, tag));
   }
+  message.was_effect_restored =
+      is_rollback_due_ && message.stored_verdict && verdict == Verdict::consumed;
   message.was_verdict_trimmed |=
       !is_rollback_due_ && message.stored_verdict && verdict == Verdict::forgotten;
   message.stored_verdict = verdict;
