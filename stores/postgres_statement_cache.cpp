@@ -1,5 +1,8 @@
 #include "postgres_statement_cache.hpp"
 
+#include <algorithm>
+#include <array>
+#include <cstring>
 #include <utility>
 
 #include "sql_transaction.hpp"
@@ -15,9 +18,17 @@ constexpr std::size_t kMaxTextSize = 8_KiB;
 constexpr std::chrono::seconds kMaxPlanAge{1};
 constexpr std::string_view kUnknownStatementName = "26000";
 
+/// The server converts these literals to a time when it prepares the statement.
+bool has_relative_time(const std::string& text) {
+  constexpr std::array kLiterals{"'now'", "'today", "'tomorrow", "'yesterday"};
+  return std::ranges::any_of(kLiterals, [&](const char* literal) {
+    return ::strcasestr(text.c_str(), literal) != nullptr;
+  });
+}
+
 /// Only a data statement has a plan. A ROLLBACK thus never depends on a name.
 bool is_worth_keeping(const std::string& text) {
-  return text.size() <= kMaxTextSize && sql::is_data_statement(text);
+  return text.size() <= kMaxTextSize && sql::is_data_statement(text) && !has_relative_time(text);
 }
 
 }  // namespace

@@ -47,6 +47,15 @@ TEST_F(KeptStatementsTest, AChangedTableRejectsNothing) {
   EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "4");
 }
 
+TEST_F(KeptStatementsTest, TheLiteralNowIsTheTimeOfEachTransaction) {
+  open_with([](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.execute("INSERT INTO ledger VALUES ('', $1, (timestamptz 'now' = now())::int)",
+                        tag);
+  });
+  deliver_messages(0, 10);
+  EXPECT_EQ(query_value("SELECT sum(row_index) FROM ledger"), "10");
+}
+
 TEST_F(KeptStatementsTest, ApplyMayDeallocateAllStatements) {
   open_with([](sql::Transaction& transaction, std::uint64_t tag) {
     transaction.execute("DEALLOCATE ALL");
