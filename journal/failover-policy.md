@@ -64,7 +64,7 @@ The sender's own late timers have counted as pauses since that last run. Their e
 | `e9dea40`, which has other changes too | 83; 128; 28 | 2,255; 5,010; 2,445 | 2,846; 2,664; 2,732 |
 
 In the best run the kill cost 380 ms, and the freeze 441 to 662. The worst seconds followed the frozen member's return, which the simulator and a run with 60 gateways
-do not show. That is not traced. No connection left for silence outside the two faults in the three new runs.
+do not show; see [below](#the-return-after-a-freeze). No connection left for silence outside the two faults in the three new runs.
 
 ## The lease of a sender with one address
 
@@ -89,6 +89,22 @@ On real sockets, with 40 gateways and four members, one member had a round trip 
 | --- | --- | --- |
 | Worst-second p99 after the kill | 9,021 ms | 464 ms |
 | Attaches at the slow member after its connections had left | 15 | 0 |
+
+## The return after a freeze
+
+With 600 gateways, a member that resumed after 6 s spent 0.7 CPU seconds on about 520 handshakes, and its I/O thread stayed behind its socket for 1.4 s, with a fifth of a core.
+The link controller saw a socket wait beside control packets only, and cut the rate from 12.5 to under 1 MB/s. The member had no messages, so it reported no wait, and most connections
+returned during that time. Their own socket wait then counted as a repeated delay, which kept the rate at half for another 0.6 s.
+
+A connection now does not return while the primary's `output_delay` exceeds the standby's by 10 ms. The refusal raises the backoff, so the returns spread over about 10 s.
+The link controller is unchanged. Real sockets, 398 gateways and three members, on a shared machine with a load average of 70, alternately:
+
+| Seed | p99 of the second after the resume, before | After |
+| --- | --- | --- |
+| 1 | 1,547 ms | 259 ms |
+| 2 | 702 ms | 207 ms |
+
+After a restart of a member, connections returned as early as before. `group-failover` at its full size was not run with this rule. Only a unit test covers it.
 
 ## What remains
 

@@ -128,6 +128,15 @@ TEST_F(FailoverPolicyTest, ReturnsOnlyToAPrimaryWhoseWaitIsNoLonger) {
   EXPECT_EQ(decide_return().action, Action::request_reports);
 }
 
+TEST_F(FailoverPolicyTest, DoesNotReturnToAPrimaryThatIsBehindItsSockets) {
+  messages_ = {.receiver_index = 1};
+  receivers_[0].output_delay = 50ms;
+  EXPECT_EQ(decide_return().action, Action::stay);
+  EXPECT_FALSE(decide_return().is_primary_slow);
+  receivers_[1].output_delay = 50ms;
+  EXPECT_EQ(decide_return().action, Action::drain);
+}
+
 TEST_F(FailoverPolicyTest, SilenceFollowsTheRecurringPause) {
   EXPECT_EQ(policy_.get_max_silence(0ms, true), 80ms);
   EXPECT_EQ(policy_.get_max_silence(0ms, false), kFailoverSilence);

@@ -36,6 +36,8 @@ constexpr std::uint32_t kMaxReturnExponent = 5;
 /// A primary without load cannot show that it is fast again, so a return to a slow one starts at
 /// this backoff.
 constexpr std::uint32_t kSlowReturnExponent = 3;
+/// A primary whose output delay exceeds the standby's by more is behind its sockets.
+constexpr Duration kMaxExtraOutputDelay = 10ms;
 
 /// Returns the wait that `receiver` has recently imposed on its senders.
 Duration get_peak_wait(const ReceiverState& receiver) {
@@ -213,6 +215,12 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
   }
   if (compare_offer(now, messages, receivers, 0) == Offer::shorter_wait) {
     return {Action::move, {0}};
+  }
+  // After a freeze, it first reads what has queued up and repeats its handshakes. It has no message
+  // whose wait would show that.
+  if (primary.output_delay >
+      receivers[messages.receiver_index].output_delay + kMaxExtraOutputDelay) {
+    return {};
   }
   const Duration max_wait =
       std::max(kMinSlowWait, get_peak_wait(receivers[messages.receiver_index]));

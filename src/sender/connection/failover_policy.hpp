@@ -22,6 +22,8 @@ struct ReceiverState {
   DelayReport delays;
   /// When `delays` arrived.
   Instant report_time = Instant::min();
+  /// See `WindowFrame::output_delay`.
+  Duration output_delay{};
   /// The longest wait of the sender's own connections there.
   Duration connection_wait{};
   /// Bytes per second that the sender's uplinks can offer it.

@@ -23,6 +23,7 @@ class SenderSession {
   bool is_congested() const { return state_.window.is_congested; }
   Duration get_round_trip_time() const { return state_.paths.get_round_trip_time(); }
   /// Includes the delay that an overloaded receiver has announced.
+  Duration get_output_delay() const { return state_.window.output_delay; }
   Duration get_ack_delay() const { return state_.get_ack_delay(); }
   Instant get_start_time() const { return start_time_; }
   /// Returns the latest time from which the receiver may count the lease of a sender with one
