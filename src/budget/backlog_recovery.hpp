@@ -12,16 +12,20 @@ namespace pullwire {
 /// backlogs then send the oldest data first, without any sender's word on the age of its data.
 /// Equal shares would let the busiest senders fall further behind.
 ///
-/// A recovery starts when many senders wait for the link. One that does not end soon is an
+/// A recovery starts when many senders wait with a long backlog. One that does not end soon is an
 /// overload, which is shared by the configured weights alone.
 class BacklogRecovery {
  public:
   /// `queued_name_count` sender names wait for the link, and `session_count` sessions are open.
-  void update_state(Instant now, double queued_name_count, std::size_t session_count);
+  /// The link needs `drain_time` for `FairQueue::get_common_backlog`.
+  void update_state(Instant now, double queued_name_count, std::size_t session_count,
+                    Duration drain_time);
   bool is_active() const { return is_active_; }
   /// Returns the factor on the weight of an account with `relative_backlog` times the mean backlog,
-  /// whose oldest partial message has `message_size`.
-  double get_weight_factor(double relative_backlog, std::uint64_t message_size) const;
+  /// whose oldest partial message has `message_size`. It has had ungranted demand since
+  /// `demand_time`.
+  double get_weight_factor(double relative_backlog, std::uint64_t message_size,
+                           Instant demand_time) const;
 
  private:
   /// kNever while few senders wait.

@@ -16,6 +16,11 @@ constexpr double kBacklogShare = 0.125;
 /// Bounds the effect of one sender on the mean backlog.
 constexpr std::uint64_t kMaxCountedBacklog = 64_MiB;
 
+/// Returns the request's part of `get_common_backlog`.
+std::uint64_t get_common_bytes(const FairQueue::Request& request) {
+  return std::min(request.backlog, static_cast<std::uint64_t>(1_MiB * request.name_share));
+}
+
 }  // namespace
 
 FairQueue::Flow& FairQueue::get_flow(AccountIndex index) {
@@ -33,6 +38,7 @@ void FairQueue::push_request(const Request& request) {
   flow.request.backlog = std::min(request.backlog, kMaxCountedBacklog);
   queued_bytes_ += request.bytes;
   total_backlog_ += flow.request.backlog;
+  common_backlog_ += get_common_bytes(flow.request);
   name_count_ += request.name_share;
   ++size_;
   if (request.is_young && flow.total_tag < virtual_time_ + kMaxLeadBytes) {
@@ -89,6 +95,7 @@ void FairQueue::clear_request(Flow& flow) {
     --size_;
     queued_bytes_ -= flow.request.bytes;
     total_backlog_ -= flow.request.backlog;
+    common_backlog_ -= get_common_bytes(flow.request);
     name_count_ = size_ == 0 ? 0 : name_count_ - flow.request.name_share;
   }
 }

@@ -31,6 +31,8 @@ class FairQueue {
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Returns the number of sender names that the requests stand for.
   double get_name_count() const { return name_count_; }
+  /// Returns the sum of the backlogs, in which each name counts with at most 1 MiB.
+  std::uint64_t get_common_backlog() const { return common_backlog_; }
   /// Returns the account's backlog as a multiple of the mean. Requires `contains(index)`.
   double get_relative_backlog(AccountIndex index) const;
   bool contains(AccountIndex index) const {
@@ -81,6 +83,7 @@ class FairQueue {
   std::size_t size_ = 0;
   std::uint64_t queued_bytes_ = 0;
   std::uint64_t total_backlog_ = 0;
+  std::uint64_t common_backlog_ = 0;
   double name_count_ = 0;
   double virtual_time_ = 0;
   /// The bytes that the backlog class is owed.

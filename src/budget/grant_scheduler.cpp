@@ -73,6 +73,7 @@ void GrantScheduler::update_demand(Instant now, AccountIndex index, const Demand
   }
   if (account.get_ungranted_demand() == 0) {
     account.is_young.reset();
+    account.demand_time = now;
   }
   account.demand = demand;
   // A rate cap must not be charged for an offer from before it.
@@ -122,7 +123,9 @@ void GrantScheduler::issue_grants(Instant now, std::vector<AccountIndex>& grante
       queue_account(now, index);
     }
   }
-  recovery_.update_state(now, queue_.get_name_count(), limits_.session_count);
+  recovery_.update_state(
+      now, queue_.get_name_count(), limits_.session_count,
+      from_seconds(static_cast<double>(queue_.get_common_backlog()) / limits_.rate));
   while (!queue_.empty() && serve_next_account(now)) {
     blocked_time_ = now;
   }
@@ -286,9 +289,10 @@ bool GrantScheduler::serve_next_account(Instant now) {
   account.pacing_rate = pacing_rate;
   account.is_congested =
       std::min(get_equal_share(), get_max_rate(demand)) < get_arrival_rate(demand);
-  queue_.pop_next(static_cast<double>(bytes),
-                  demand.weight * recovery_.get_weight_factor(queue_.get_relative_backlog(index),
-                                                              demand.message_size));
+  queue_.pop_next(
+      static_cast<double>(bytes),
+      demand.weight * recovery_.get_weight_factor(queue_.get_relative_backlog(index),
+                                                  demand.message_size, account.demand_time));
   add_grant(now, index, bytes, start - lead);
   queue_account(now, index);
   return true;

@@ -167,6 +167,44 @@ TEST_F(GrantSchedulerTest, RecoveryFollowsTheWeightsAndIgnoresAFalseAge) {
   EXPECT_NEAR(rates[2] / rates[0], 1, 0.1);
 }
 
+TEST_F(GrantSchedulerTest, ShortBurstBesideALargeBacklogStartsNoRecovery) {
+  const Demand demand{.rate = kLinkRate, .round_trip_time = 50ms};
+  const AccountIndex heavy = add_sender({demand});
+  for (int index = 0; index < 40; ++index) {
+    Sender sender{demand, 0};
+    // The link needs 80 ms for all of these.
+    sender.demand.target = 200'000;
+    add_sender(sender);
+  }
+  const std::vector<double> rates = run_for(30ms);
+  EXPECT_GT(rates[1], 0);
+  EXPECT_LT(rates[heavy], 2 * rates[1]);
+}
+
+TEST_F(GrantSchedulerTest, RecoveryMultipliesAWeightByAtMost32) {
+  const AccountIndex heavy =
+      add_sender({{.message_size = 4_MiB, .rate = kLinkRate, .round_trip_time = 50ms}});
+  for (int index = 0; index < 200; ++index) {
+    add_sender({{.target = 1_MiB, .rate = kLinkRate, .round_trip_time = 50ms}, 1e6});
+  }
+  run_for(500ms);
+  const std::vector<double> rates = run_for(2s);
+  // The others have a factor between 0.5 and 1.
+  EXPECT_GT(rates[heavy], 25 * rates[1]);
+  EXPECT_LT(rates[heavy], 70 * rates[1]);
+}
+
+TEST_F(GrantSchedulerTest, BacklogFromBeforeARecoveryKeepsItsWeight) {
+  add_backlogged_senders(1);
+  run_for(1s);
+  for (int index = 0; index < 40; ++index) {
+    add_sender({{.target = 1_MiB, .rate = kLinkRate, .round_trip_time = 50ms}, 4e6});
+  }
+  run_for(500ms);
+  const std::vector<double> rates = run_for(2s);
+  EXPECT_LT(rates[0], 2.5 * rates[1]);
+}
+
 TEST_F(GrantSchedulerTest, SessionsOfOneNameStartNoRecovery) {
   const AccountIndex other = add_sender({{.rate = kLinkRate, .round_trip_time = 50ms}});
   for (int index = 0; index < 64; ++index) {
