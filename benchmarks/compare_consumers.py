@@ -22,6 +22,7 @@ from receipts import Server, start_server
 
 SCHEMA = "CREATE TABLE batches (sender TEXT, tag BIGINT, data BYTEA, PRIMARY KEY (sender, tag))"
 STATEMENT = "INSERT INTO batches VALUES ($1, $2, $3)"
+NO_COMPRESSION = "0"
 CREDENTIAL_KINDS = ("certificate", "private_key", "authority")
 COUNT_QUERY = "SELECT count(*) FROM batches"
 
@@ -73,7 +74,7 @@ def measure_case(benchmark: Benchmark, server: Server, case: Case) -> tuple[floa
                 address = consumer.stdout.readline().strip()
                 sender = [programs / "interface-peer-cpp", *benchmark.list_credentials("sender")]
                 starts = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
-                arguments = [str(case.size), address, str(benchmark.seconds)]
+                arguments = [str(case.size), address, str(benchmark.seconds), NO_COMPRESSION]
                 delivered_count = int(subprocess.check_output([*sender, *arguments]))
                 ends = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
             finally:
