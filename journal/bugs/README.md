@@ -245,6 +245,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 
 | Effect | First test |
 | --- | --- |
+| [A consumer reported `not_delivered` for a message that a plain receiver had taken](mixed-receivers-false-not-delivered.md) | `MixedReceiversTest` |
 | [The consumer waited for a transaction that it had abandoned](abandoned-transaction-behind-pooler.md) | `ConsumerProgress.AWorkerEndsTheTransactionThatItHasAbandoned` |
 | [The PostgreSQL store used tables that were incomplete](attach-to-incomplete-tables.md) | `PostgresStore.NothingAttachesWhileARestoreIsIncomplete` |
 | [A message that waited for a lock held up its worker's other gateways](blocked-message-occupies-worker.md) | `ConsumerProgress.TheRetriesOfABlockedMessageWaitOnlyBriefly` |

@@ -12,13 +12,15 @@ OutcomeRun make_size_rejection(std::uint64_t sequence, std::uint64_t size,
 struct ApplicationTraits {
   /// Returns the verdict of a cancelled message that the application does not hold.
   /// `may_be_handed_over` is whether any receiver may have handed it over.
-  Verdict judge_cancellation(bool may_be_handed_over) const {
-    return is_transactional || !may_be_handed_over ? Verdict::cancelled : Verdict::forgotten;
+  Verdict judge_cancellation(const DeliverySource& source, bool may_be_handed_over) const {
+    const bool has_receipt_for_each_effect = is_transactional && !source.had_nontransactional_owner;
+    return has_receipt_for_each_effect || !may_be_handed_over ? Verdict::cancelled
+                                                              : Verdict::forgotten;
   }
   /// Returns the verdict of a message that the library refuses.
-  Verdict select_refusal_verdict(bool may_be_handed_over) const {
-    return judge_cancellation(may_be_handed_over) == Verdict::forgotten ? Verdict::forgotten
-                                                                        : Verdict::rejected;
+  Verdict select_refusal_verdict(const DeliverySource& source, bool may_be_handed_over) const {
+    return judge_cancellation(source, may_be_handed_over) == Verdict::forgotten ? Verdict::forgotten
+                                                                                : Verdict::rejected;
   }
   /// Returns the rejection of a complete message that the application must not get, because of its
   /// size or its headers.

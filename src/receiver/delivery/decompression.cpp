@@ -16,7 +16,8 @@ DeliveryList decompress_deliveries(PayloadCodec& codec, const ApplicationTraits&
     delivery->is_malformed = true;
     --delivery->retry.delivery_count;
     delivery->settle(
-        Settlement::needs_receipt, traits.select_refusal_verdict(delivery->is_redelivered),
+        Settlement::needs_receipt,
+        traits.select_refusal_verdict(*delivery->source, delivery->is_redelivered),
         kRejectedMalformed,
         fmt::format("the message does not decompress to its stated {} bytes", bytes.size()));
     malformed.push_back(std::move(delivery));

@@ -38,6 +38,8 @@ struct DeliverySource {
   std::atomic<Instant> check_expiry = kNever;
   /// The messages below this sequence are flagged. See CheckGapTracker.
   std::atomic<std::uint64_t> flagged_end = 0;
+  /// As in the AttachResult of the latest attach.
+  std::atomic<bool> had_nontransactional_owner = false;
   /// The host's suspended time at the latest attach. Any later suspension ends the lease.
   std::atomic<Duration> suspended_time{};
   /// A message of an earlier generation is discarded when it is released.

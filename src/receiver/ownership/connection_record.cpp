@@ -190,8 +190,9 @@ void ConnectionRecord::add_verdict(OutcomeRun run, std::optional<std::uint64_t> 
 void ConnectionRecord::refuse_message(OutcomeRun rejection, std::uint64_t tag, std::uint64_t size,
                                       bool may_repeat) {
   const std::uint64_t sequence = rejection.sequences.begin;
-  const bool is_unknown = context_.queue.get_traits().select_refusal_verdict(
-                              may_repeat || sequence < source_.flagged_end) == Verdict::forgotten;
+  const bool is_unknown =
+      context_.queue.get_traits().select_refusal_verdict(
+          source_, may_repeat || sequence < source_.flagged_end) == Verdict::forgotten;
   audit_unqueued_message(sequence, {.tag = tag,
                                     .size = size,
                                     .outcome = is_unknown ? Outcome::unknown : Outcome::rejected,
@@ -230,7 +231,7 @@ void ConnectionRecord::cancel_messages(Instant now, const CancelFrame& frame) {
       audit_unqueued_message(
           sequence, {.outcome = may_be_handed_over ? Outcome::unknown : Outcome::not_delivered});
       add_verdict({{sequence, sequence + 1},
-                   context_.queue.get_traits().judge_cancellation(may_be_handed_over)});
+                   context_.queue.get_traits().judge_cancellation(source_, may_be_handed_over)});
     }
   }
   // The queue is searched once for each write, however many cancellations arrive.
@@ -260,7 +261,8 @@ void ConnectionRecord::cancel_delivery(Instant now, std::unique_ptr<Delivery> de
   StreamRecord& stream = *delivery->stream;
   const bool may_be_handed_over = CancellationHandler::may_be_handed_over(*delivery) ||
                                   follows_check_gap(now, delivery->id.sequence);
-  const Verdict verdict = context_.queue.get_traits().judge_cancellation(may_be_handed_over);
+  const Verdict verdict =
+      context_.queue.get_traits().judge_cancellation(source_, may_be_handed_over);
   // The store may hold an earlier verdict of a message that was handed over.
   audit_delivery(context_.audit, *delivery,
                  may_be_handed_over ? Outcome::unknown : Outcome::not_delivered);

@@ -454,6 +454,24 @@ IntervalSet record_moves(const AttachOperation& operation, const AttachRows& row
   return abandoned;
 }
 
+/// Records the kind of the new owner in the streams that can still have a hand-over, and returns
+/// `AttachResult::had_nontransactional_owner`. Requires that every listed stream has a row.
+bool record_owner_kind(const AttachOperation& operation, const AttachRows& rows) {
+  bool had_nontransactional_owner = false;
+  for (std::size_t index = 0; index < rows.listed_streams.size(); ++index) {
+    const auto [begin, end] = operation.request.streams[index].sequences;
+    const CachedStream& stream = rows.listed_streams[index];
+    if (operation.request.confirmed.find_absent(begin) >= end) {
+      continue;
+    }
+    if (!operation.is_transactional && !stream.find_row()->had_nontransactional_owner) {
+      stream.cached->change_content<StreamRow>().had_nontransactional_owner = true;
+    }
+    had_nontransactional_owner |= stream.find_row()->had_nontransactional_owner;
+  }
+  return had_nontransactional_owner;
+}
+
 /// Returns `AttachReply::moves`. Requires that every listed stream has a row.
 std::vector<StreamMove> list_moves(const AttachRequest& request, const AttachRows& rows) {
   std::vector<StreamMove> moves;
@@ -839,6 +857,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   fence_earlier_starts(operation, rows);
   register_streams(operation, rows, is_returning, index_changes);
   result.moves = list_moves(request, rows);
+  result.had_nontransactional_owner = record_owner_kind(operation, rows);
   update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
                  *rows.reports, result);
   for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {

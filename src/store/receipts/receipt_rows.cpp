@@ -96,7 +96,7 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   std::vector<PendingMark> pending_marks;
   visit.visit_trailing(pending_marks, row.fingerprints.entries, row.former_position,
                        row.receipts.untagged_sequences, row.undecided_sequences, row.moves,
-                       row.checkout);
+                       row.checkout, row.had_nontransactional_owner);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);

@@ -139,6 +139,9 @@ struct StreamRow {
   /// Oldest first. None is ever removed, not even by a purge.
   std::vector<RecordedMove> moves;
   std::optional<Checkout> checkout;
+  /// Whether a receiver without transactions has attached with the stream. One of its hand-overs
+  /// may then have had an effect without a receipt.
+  bool had_nontransactional_owner = false;
 
   void add_undecided_sequences(const IntervalSet& sequences) {
     for (const Interval& range : sequences) {

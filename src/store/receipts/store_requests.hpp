@@ -76,6 +76,8 @@ struct AttachResult {
   std::uint64_t lineage = 0;
   /// Those that `outcomes` has as `forgotten` although a later attach may find their verdicts.
   IntervalSet deferred_sequences;
+  /// Whether `StreamRow::had_nontransactional_owner` is set for a stream with unconfirmed messages.
+  bool had_nontransactional_owner = false;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.
