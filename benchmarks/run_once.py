@@ -28,7 +28,7 @@ def format_summary(summary: dict[str, Any]) -> str:
         f"aggregator={summary['aggregator_cpu_us_per_message']:.1f}",
         f"softirq={summary['softirq_us_per_message']:.1f}",
         f"gateway={summary['gateway_cpu_us_per_message']:.0f}",
-        f"drops={summary['ingress_drop_percent']:.3f}%",
+        f"drops={summary['ingress_drop_percent'] or 0:.3f}%",
         f"reconnects={summary['reconnects']}",
     ]
     if summary["reconnects"] or summary.get("faults") or summary["recoveries"]:

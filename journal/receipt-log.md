@@ -61,14 +61,14 @@ Three runs at `47107c1f`, which also has the array inserts, the kept plans and t
 | 8 members, 320,000 rows/s for 12 s | 9.8, 11.3, 10.8; 3.1/13 to 15 | 12.3, 13.5, 13.0; 3.2/29 to 45 | 20%, 17%, 17% | 9% |
 | 1 member, 40,000 rows/s for 8 s | 7.4, 7.5, 7.7; 2.2/4.0 | 10.4, 9.7, 9.8; 2.4/4.4 to 5.0 | 29%, 23%, 21% | 9% |
 
-Every run kept up with its rate. The higher p99 of eight members was not traced; it includes the start, at which 4,800 streams are checked out. These shares omit the receivers' ownership checks.
+Every run kept up with its rate. The higher p99 of eight members [comes from the start](measurements/ledger-tail.md), at which 4,800 streams are checked out. These shares omit the receivers' ownership checks.
 
 | `peak-ledger`, alternating, all valid and without violations | p50, ms | p99, ms | Worst second's p99, ms |
 | --- | --- | --- | --- |
 | `639a5f2` | 122, 122, 114 | 433, 1,059, 338 | 641, 1,207, 644 |
 | `47107c1f` | 30.0, 30.7, 31.3 | 69, 79, 120 | 79, 135, 179 |
 
-The targets of 30 and 70 ms held in one run of three. The p99 rose with the time that the host stole, which was 0.2, 1.0 and 1.7 s.
+The targets of 30 and 70 ms held in one run of three. The p99 rose with the time that the host stole, which was 0.2, 1.0 and 1.7 s. [The gateways nearly fill their CPUs](measurements/ledger-tail.md).
 
 ## A fault of this design
 
