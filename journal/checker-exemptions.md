@@ -24,6 +24,8 @@ These remain:
 - A restore can bring back the effect of a message while its `not_delivered` is on the way to the application (seed 93100645: consumed, restored to an earlier backup,
   withdrawn, and restored to the later backup). The sender is then in the same state as without the second restore, in which that outcome is true. The oracle
   already accepted a second restore just after the outcome. In both cases it requires `receipts_lost` at both ends, which came 40 ms later in that seed.
+- An outcome that a start recovers from its outbox is checked only when it is first heard. For a reverted sender, the oracle applied that only to a message's first outcome.
+  In seed 520032749, both ends lost a `delivered`, a true `not_delivered` followed, and a further restore brought the effect back before a start repeated that outcome.
 - A withdrawn message does not count against `send_buffer`, since its payload is freed.
 - The model allows repeats after a rollback that keeps the incarnation. It still trusts drain records of a shared store, which the code does not.
 - The audit does not measure an outbox's memory, and the simulator allows stalls of up to 60 s.

@@ -81,6 +81,7 @@ struct MessageHistory {
   /// Whether the latest rollback that concerns it took its verdict, and it has not had one again.
   bool is_receipt_lost = false;
 
+  std::set<Outcome> heard_outcomes;
   /// The first outcome.
   std::optional<Outcome> outcome;
   std::optional<Duration> outcome_time;
