@@ -43,6 +43,31 @@ class ReceiverRejectionTest : public RevertTest {
     run_for(40s);
     return sending_->settled_tags.empty() ? SettledTags() : sending_->settled_tags.back();
   }
+
+  void refuse_message_of_waiting_list(Outcome expected_outcome) {
+    submit_message(original_, 11, 100);
+    original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+        original_.sender.read_clock(), original_.ids[11].sequence);
+    submit_message(original_, 12, 4_MiB);
+    submit_message(original_, 13, 4_MiB);
+    submit_message(original_, 14, 5_MiB);
+    submit_message(original_, 15, 100);
+    deliver_with_closed_window();
+    ASSERT_EQ(original_.outcomes.at(14), expected_outcome);
+  }
+
+  void refuse_message_without_first_fragment(Outcome expected_outcome) {
+    revert_sender(0);
+    submit_message(*sending_, 11, 5_MiB);
+    ASSERT_TRUE(original_.receiver.start_process());
+    const auto connect_count = original_.receiver_events[EventKind::connected];
+    while (original_.receiver_events[EventKind::connected] == connect_count) {
+      run_for(1ms);
+    }
+    lost_uplink_packet_count_ = 3;
+    run_for(5s);
+    ASSERT_EQ(sending_->outcomes.at(11), expected_outcome);
+  }
 };
 
 TEST_P(ReceiverRejectionTest, NewMessageInheritsNoRejectionForSize) {
@@ -63,29 +88,12 @@ TEST_P(ReceiverRejectionTest, NewMessageInheritsNoRejectionForSize) {
 }
 
 TEST_P(ReceiverRejectionTest, LaterTagsIncludeAnOversizedMessageOfAWaitingList) {
-  submit_message(original_, 11, 100);
-  original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
-      original_.sender.read_clock(), original_.ids[11].sequence);
-  submit_message(original_, 12, 4_MiB);
-  submit_message(original_, 13, 4_MiB);
-  submit_message(original_, 14, 5_MiB);
-  submit_message(original_, 15, 100);
-  deliver_with_closed_window();
-  ASSERT_EQ(original_.outcomes.at(14), Outcome::rejected);
+  refuse_message_of_waiting_list(Outcome::rejected);
   EXPECT_THAT(read_settled_tags().later_tags, testing::ElementsAre(12, 13, 14, 15));
 }
 
 TEST_P(ReceiverRejectionTest, OversizedMessageWhoseFirstFragmentIsLostStoresItsTag) {
-  revert_sender(0);
-  submit_message(*sending_, 11, 5_MiB);
-  ASSERT_TRUE(original_.receiver.start_process());
-  const auto connect_count = original_.receiver_events[EventKind::connected];
-  while (original_.receiver_events[EventKind::connected] == connect_count) {
-    run_for(1ms);
-  }
-  lost_uplink_packet_count_ = 3;
-  run_for(5s);
-  ASSERT_EQ(sending_->outcomes.at(11), Outcome::rejected);
+  refuse_message_without_first_fragment(Outcome::rejected);
   EXPECT_EQ(read_settled_tags().through_tag, 11U);
 }
 
@@ -109,6 +117,19 @@ TEST_P(FlaggedRefusalTest, OversizedMessageOfAWaitingListIsUnknownAndANewOneIsDe
   sending_->send_messages(101, 1);
   run_for(20s);
   expect_delivered(101, 1);
+}
+
+// An `unknown` message is not settled, so a report that covered its tag would prevent its
+// resubmission.
+TEST_P(FlaggedRefusalTest, LaterTagsOmitOnlyTheOversizedMessageOfAWaitingList) {
+  refuse_message_of_waiting_list(Outcome::unknown);
+  EXPECT_THAT(read_settled_tags().later_tags, testing::ElementsAre(12, 13, 15));
+}
+
+TEST_P(FlaggedRefusalTest, OversizedMessageWhoseFirstFragmentIsLostSettlesNoTag) {
+  refuse_message_without_first_fragment(Outcome::unknown);
+  EXPECT_THAT(read_settled_tags(),
+              testing::FieldsAre(testing::_, testing::Ne(11U), testing::IsEmpty()));
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, ReceiverRejectionTest, testing::Values(true));

@@ -162,6 +162,35 @@ void expect_older_receiver_refused(const Backend& backend) {
   }
 }
 
+/// Some earlier builds dropped the trigger, and so admitted receipts for a migrated sender.
+template <typename Backend>
+void expect_late_receipt_migrated(const std::string& name, const char* drop_trigger) {
+  const Backend backend;
+  load_fixture(backend, name);
+  ASSERT_TRUE(backend.execute_sql(
+      "CREATE TABLE streams AS SELECT DISTINCT stream_id FROM pullwire_receipts"));
+  TestConnection connection("gw", make_id(1));
+  connection.attach(*require_value(backend.open_store()));
+  ASSERT_TRUE(backend.execute_sql(drop_trigger));
+  ASSERT_TRUE(backend.execute_sql(
+      "INSERT INTO pullwire_receipts SELECT 'gw', stream_id, 5, 7, 1, 0, 0, 0, stream_id "
+      "FROM streams"));
+  const auto store = require_value(backend.open_store());
+  run_write(*store, connection.make_write({{5, 6}, Verdict::rejected, 8, "first"}));
+  EXPECT_EQ(connection.read_outcomes(*store),
+            "0-4 consumed, 4-5 rejected 7 bad, 5-6 rejected 8 first, 6-7 consumed");
+}
+
+TEST(Migration, SqliteKeepsALateReceipt) {
+  expect_late_receipt_migrated<SqliteBackend>("sqlite-v1",
+                                              "DROP TRIGGER pullwire_receipt_migration");
+}
+
+TEST(Migration, PostgresKeepsALateReceipt) {
+  expect_late_receipt_migrated<PostgresBackend>(
+      "postgres-v1", "DROP TRIGGER pullwire_migration ON pullwire_receipts");
+}
+
 TEST(Migration, ARepeatedImportKeepsALaterWithdrawal) {
   const auto store = ReceiptStore::in_memory();
   const std::vector<LegacyReceipt> receipts{{"gw", make_id(1), 1, {0, 3}, Verdict::consumed, 102}};
