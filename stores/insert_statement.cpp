@@ -116,6 +116,10 @@ bool is_joinable_token(std::span<const Token> tokens, std::size_t index, int dep
                          (has_text(index - 2, "cast") && has_text(index + 1, "as"));
     return parse_parameter_number(token.text) != 0 && (is_whole_expression || is_cast);
   }
+  // `(argument).name` calls a function too.
+  if (token.text == "." && (has_text(index - 1, ")") || has_text(index - 1, "]"))) {
+    return false;
+  }
   if (token.is_name() && has_text(index + 1, "(")) {
     return std::ranges::count(kRowIndependentNames, token.text) != 0 && !has_text(index - 1, ".");
   }

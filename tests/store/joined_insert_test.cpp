@@ -218,6 +218,17 @@ TEST_F(PostgresJoinedInsertTest, CurrvalIsTheKeyOfTheMessagesOwnParent) {
   EXPECT_EQ(query_value("SELECT count(*) FROM parents NATURAL JOIN children"), "10");
 }
 
+TEST_F(PostgresJoinedInsertTest, AFunctionInFieldNotationSeesTheEarlierRows) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE TABLE entries (tag BIGINT, line BIGINT); CREATE FUNCTION count_entries(BIGINT) "
+      "RETURNS BIGINT STABLE LANGUAGE SQL AS 'SELECT count(*) FROM entries'"));
+  apply_batch(4, [](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.insert_row("INSERT INTO entries VALUES ($1, ($1::bigint).count_entries)", tag);
+  });
+  expect_delivered(sender_, 5);
+  EXPECT_EQ(query_value("SELECT count(DISTINCT line) FROM entries"), "4");
+}
+
 TEST_F(PostgresJoinedInsertTest, AStableFunctionSeesTheEarlierRows) {
   ASSERT_TRUE(backend_.execute_sql(
       "CREATE TABLE entries (tag BIGINT, line BIGINT); CREATE FUNCTION count_entries() "
