@@ -24,7 +24,8 @@ a resubmission of their batches was not flagged.
 A report-only connection attaches through the members' sessions, so it needs no handshake. It has no index and no statistics. If the application connects its name, for
 example in another group, the new connection takes over its attach state. Reports, acknowledgements and the shared tag ceiling needed no change.
 
-A new unnamed outbox asks for the connections of all unnamed ones, since it may be the successor of any.
+An unnamed outbox asks for the connections of all unnamed ones, since it may be the successor of any. At first only a new one did. That missed an `outbox_behind`
+when the store lacked the row at that start, and a second restore returned it (seed 520045437).
 
 ## Cost
 
