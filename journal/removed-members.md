@@ -24,8 +24,10 @@ a resubmission of their batches was not flagged.
 A report-only connection attaches through the members' sessions, so it needs no handshake. It has no index and no statistics. If the application connects its name, for
 example in another group, the new connection takes over its attach state. Reports, acknowledgements and the shared tag ceiling needed no change.
 
-An unnamed outbox asks for the connections of all unnamed ones, since it may be the successor of any. At first only a new one did. That missed an `outbox_behind`
-when the store lacked the row at that start, and a second restore returned it (seed 520045437).
+A new unnamed outbox asks for the connections of all unnamed ones, since it may be the successor of any.
+That misses an `outbox_behind` if the store lacks the row at that start, and a second restore returns it (seed 520045437 at `bf6ba01`). Commit `71b8674` asked at every start, and was undone:
+of two unnamed programs with one certificate, one group name and different members, the older then got `outbox_behind` at each restart, and all its messages were flagged.
+A row that appears after the first start looks the same in both cases.
 
 ## Cost
 

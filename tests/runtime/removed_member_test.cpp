@@ -112,25 +112,6 @@ TEST_F(RemovedMemberTest, WipedUnnamedOutboxIsBehind) {
   expect_report_and_flag_after_a_wipe();
 }
 
-TEST_F(RemovedMemberTest, WipedUnnamedOutboxIsBehindOnceARestoreReturnsTheReceipts) {
-  outbox_ = Outbox::in_directory(path_);
-  deliver_to_removed_member();
-  std::filesystem::remove_all(path_);
-  auto later_rows = store_->copy_rows();
-  store_->restore_rows({});
-  {
-    Sender sender = open_gateway();
-    Group group = connect_group(sender, "b.test", added_);
-    unwrap_result(group.send(make_payload(1, 100), {.tag = 1, .key = 7}));
-    receive_message(added_).consume();
-    expect_delivered(sender, 1);
-  }
-  store_->restore_rows(std::move(later_rows));
-  Sender sender = open_gateway();
-  connect_group(sender, "b.test", added_);
-  EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).peer_name, "a.test");
-}
-
 TEST_F(RemovedMemberTest, OutboxInMemoryIsBehind) {
   outbox_ = Outbox::in_memory("spool");
   expect_report_and_flag_after_a_wipe();

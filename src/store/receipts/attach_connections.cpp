@@ -521,12 +521,12 @@ Status list_outbox_connections(ReceiptTransaction& transaction,
     const AttachRequest& request = operations[index].request;
     if (request.is_first_attach && !request.is_diagnostic &&
         (needs_start_fence(operations[index]) || !request.group_name.empty())) {
-      // An outbox without a name may be the successor of any other, whose rows a restore can
-      // return after its first start.
+      // A new outbox without a name may be the successor of any other.
       const ConnectionKey& key = operations[index].key;
-      const bool is_unnamed = key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+      const bool is_new_unnamed =
+          key.outbox_name.starts_with(kUnnamedOutboxPrefix) && !request.owner_token;
       ranges.push_back(make_prefix_range(
-          is_unnamed ? make_unnamed_prefix(key) : make_outbox_prefix(key), INT32_MAX));
+          is_new_unnamed ? make_unnamed_prefix(key) : make_outbox_prefix(key), INT32_MAX));
       indexes.push_back(index);
     }
   }
