@@ -12,6 +12,7 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [The PostgreSQL ledger on 15 machines, under power loss, partitions and pauses](ledger-under-faults.md)
 - [Networks unlike the peak](other-networks.md)
 - [The series after early rates](second-series.md)
+- [The series after the receipt log](receipt-log-series.md)
 - [The tail of the ledger scenarios](ledger-tail.md)
 - [Making bursts and crashes valid runs](valid-runs.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
