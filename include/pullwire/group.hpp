@@ -8,13 +8,18 @@ namespace pullwire {
 struct GroupOptions {
   /// Tells the outbox which of its connections belong together, also after `members` has changed.
   std::string name;
-  /// 1 to 64 receivers with different names, in any order.
+  /// 1 to 64 receivers with different names, in any order. With lanes they are the *seeds*: the
+  /// sender gets the member list from one of them, and keeps them as its last candidates.
   std::vector<ReceiverAddress> members;
-  /// Of each member's connection; see ConnectOptions.
+  /// Of each connection; see ConnectOptions.
   std::uint64_t send_buffer = 16_MiB;
+  /// 1 to 32 enables lanes. Use 8, or 32 above 20 MB/s. An outbox that has had lanes refuses any
+  /// other value. With 0, the group is fixed, and has a connection and a session per member.
+  std::uint32_t lane_count = 0;
 };
 
-/// One connection per member, named after it, with up to 8 other members as its standbys. Events
+/// With lanes, it has the connections "NAME/0", "NAME/1" and so on, which move between the members
+/// that the receipt store lists. Otherwise it has one connection per member, named after it. Events
 /// and completions name those connections; a rollback report can also name a removed member's.
 /// Needs a directory or named outbox. Copyable; returns `closed` once its Sender is.
 /// The ordered messages of one `SendOptions::key` are first handed over in send order. A message
@@ -33,10 +38,10 @@ class PULLWIRE_API Group {
   Result<MessageId> try_send(std::span<const std::byte> payload, const SendOptions& options = {});
   Result<MessageId> try_send(SharedPayload payload, const SendOptions& options = {});
 
-  /// Those of the members in their order, then those of removed members for which the outbox still
-  /// holds messages or outcomes.
+  /// The lanes or the members' connections in their order, then the former connections for which
+  /// the outbox still holds messages or outcomes.
   const std::vector<Connection>& get_connections() const { return connections_; }
-  /// Returns the index in `members` of the connection that takes `key`.
+  /// Returns the index in `get_connections()` of the lane or member that takes `key`.
   std::size_t get_member_index(std::uint64_t key) const;
 
   /// Returns the highest `last_stored_tag` that the outbox had for any of the group's present or

@@ -128,7 +128,9 @@ ConnectOptions convert_options(const pullwire_connect_options& source) {
 
 GroupOptions convert_options(const pullwire_group_options& source) {
   GroupOptions options{.name = read_string(source.name, "name"),
-                       .members = read_receivers(source.members, source.member_count, "members")};
+                       .members = read_receivers(source.members, source.member_count, "members"),
+                       .lane_count = static_cast<std::uint32_t>(
+                           std::min<std::uint64_t>(source.lane_count, UINT32_MAX))};
   assign_if_set(options.send_buffer, source.send_buffer);
   return options;
 }

@@ -16,7 +16,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(CredentialFiles), 160U);
   EXPECT_EQ(sizeof(CredentialPem), 128U);
   EXPECT_EQ(sizeof(Credentials), 16U);
-  EXPECT_EQ(sizeof(GroupOptions), 64U);
+  EXPECT_EQ(sizeof(GroupOptions), 72U);
   EXPECT_EQ(sizeof(Group), 64U);
   EXPECT_EQ(sizeof(Outbox), 88U);
   EXPECT_EQ(sizeof(OutboxEntry), 192U);

@@ -81,8 +81,8 @@ Connection connect_sender(Sender& sender, const std::string& name,
 }
 
 Group connect_group(Sender& sender, const std::string& name, const py::iterable& members,
-                    std::optional<std::uint64_t> send_buffer) {
-  GroupOptions options{.name = name, .members = read_receivers(members)};
+                    std::optional<std::uint64_t> send_buffer, std::uint32_t lane_count) {
+  GroupOptions options{.name = name, .members = read_receivers(members), .lane_count = lane_count};
   options.send_buffer = send_buffer.value_or(options.send_buffer);
   return get_value(call_without_gil([&] { return sender.connect_group(options); }));
 }
@@ -335,7 +335,7 @@ void bind_sender(py::module_& module) {
            "standbys"_a = py::tuple(), "send_buffer"_a = py::none(), "diagnostic"_a = false,
            py::keep_alive<0, 1>())
       .def("connect_group", connect_group, "name"_a, "members"_a, py::kw_only(),
-           "send_buffer"_a = py::none(), py::keep_alive<0, 1>())
+           "send_buffer"_a = py::none(), "lane_count"_a = 0, py::keep_alive<0, 1>())
       .def("acknowledge_reports",
            [](Sender& self) { call_without_gil([&] { self.acknowledge_reports(); }); })
       .def("cancel", cancel_message, "id"_a, "timeout"_a = py::none())

@@ -177,9 +177,17 @@ class AsyncSender(_Adapter):
         return AsyncConnection(self, connection)
 
     def connect_group(
-        self, name: str, members: Iterable[ReceiverAddress], *, send_buffer: int | None = None
+        self,
+        name: str,
+        members: Iterable[ReceiverAddress],
+        *,
+        send_buffer: int | None = None,
+        lane_count: int = 0,
     ) -> "AsyncGroup":
-        return AsyncGroup(self, self.sender.connect_group(name, members, send_buffer=send_buffer))
+        group = self.sender.connect_group(
+            name, members, send_buffer=send_buffer, lane_count=lane_count
+        )
+        return AsyncGroup(self, group)
 
     async def flush(self, timeout: float | None = None) -> None:
         await self._flush_targets([self.sender], timeout)

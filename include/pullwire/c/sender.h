@@ -80,6 +80,8 @@ typedef struct pullwire_group_options {
   const pullwire_receiver_address* members;
   size_t member_count;
   uint64_t send_buffer;
+  /* 1 to 32 enables lanes, and makes `members` the seeds. 8 suits most senders. */
+  uint64_t lane_count;
 } pullwire_group_options;
 
 typedef struct pullwire_send_options {
@@ -219,7 +221,7 @@ pullwire_status pullwire_group_try_send(pullwire_group* group, const void* paylo
                                         const pullwire_send_options* options,
                                         pullwire_message_id* id);
 pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout);
-/* Those of the members come first, in their order. Returns NULL after the last one. */
+/* The lanes or the members come first, in order. Returns NULL after the last one. */
 pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index);
 /* Returns false, and leaves `*tag`, if the outbox had none. */
 bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag);

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::size_t kMaxMemberCount = 64;
 constexpr std::size_t kMaxGroupNameSize = 253;
+constexpr std::uint32_t kMaxLaneCount = 32;
 
 Status validate_options(const GroupOptions& options) {
   if (options.name.empty() || options.name.size() > kMaxGroupNameSize) {
@@ -23,6 +24,10 @@ Status validate_options(const GroupOptions& options) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("members has {} entries; expected 1 to {}", options.members.size(),
                              kMaxMemberCount)};
+  }
+  if (options.lane_count > kMaxLaneCount) {
+    return Error{ErrorCode::invalid_argument, fmt::format("lane_count is {}; expected 0 to {}",
+                                                          options.lane_count, kMaxLaneCount)};
   }
   return {};
 }
