@@ -1,232 +1,42 @@
 #include <prometheus/metric_family.h>
 
-#include <algorithm>
-#include <map>
-#include <mutex>
-#include <set>
-
 #include "pullwire/prometheus.hpp"
+#include "runtime/metrics_collector.hpp"
 
 namespace pullwire {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
-/// No certificate can have this name.
-constexpr const char* kOtherPeers = "(other)";
-
-/// Collects series into families. A name that ends in "_total" is a counter.
-class FamilyBuilder {
- public:
-  explicit FamilyBuilder(std::string prefix) : prefix_(std::move(prefix)) {}
-
-  void add_series(std::string_view name, const char* help, double value, Labels labels = {}) {
-    prometheus::MetricFamily& family = families_[name];
-    if (family.metric.empty()) {
-      family.name = prefix_ + std::string(name);
-      family.help = help;
-      family.type = name.ends_with("_total") ? prometheus::MetricType::Counter
-                                             : prometheus::MetricType::Gauge;
+prometheus::MetricFamily convert_family(const MetricFamily& source) {
+  prometheus::MetricFamily family{.name = source.name,
+                                  .help = source.help,
+                                  .type = source.is_counter() ? prometheus::MetricType::Counter
+                                                              : prometheus::MetricType::Gauge};
+  for (const MetricSeries& series : source.series) {
+    family.metric.push_back({.counter = {series.value}, .gauge = {series.value}});
+    for (const auto& [name, value] : series.labels) {
+      family.metric.back().label.push_back({name, value});
     }
-    family.metric.push_back({.label = std::move(labels), .counter = {value}, .gauge = {value}});
   }
-
-  std::vector<prometheus::MetricFamily> take_families() {
-    std::vector<prometheus::MetricFamily> families;
-    for (auto& [name, family] : families_) {
-      families.push_back(std::move(family));
-    }
-    return families;
-  }
-
- private:
-  std::string prefix_;
-  std::map<std::string_view, prometheus::MetricFamily> families_;
-};
-
-double convert_to_seconds(Duration duration) {
-  return std::chrono::duration<double>(duration).count();
-}
-
-void add_health(const HealthStatistics& source, FamilyBuilder& builder) {
-  builder.add_series("certificate_expiry_timestamp_seconds",
-                     "The first expiry in the local certificate chain.",
-                     source.certificate_expiry_time);
-  builder.add_series("storage_failing", "1 while a storage request fails or hangs.",
-                     source.storage_failing);
-  builder.add_series("storage_faults_total", "Storage failures, hangs and reports of damage.",
-                     source.storage_faults);
-}
-
-void add_totals(const SenderStatistics& source, FamilyBuilder& builder) {
-  builder.add_series("packets_sent_total", "Datagrams sent.", source.packets_sent);
-  builder.add_series("packets_received_total", "Datagrams received.", source.packets_received);
-  builder.add_series("invalid_packets_total", "Datagrams discarded as malformed or not authentic.",
-                     source.invalid_packets);
-  builder.add_series("retransmitted_bytes_total", "Payload sent again.",
-                     source.retransmitted_bytes);
-}
-
-void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
-  const std::initializer_list<std::tuple<const char*, const char*, std::uint64_t>> totals = {
-      {"packets_sent_total", "Datagrams sent.", source.packets_sent},
-      {"packets_received_total", "Datagrams received.", source.packets_received},
-      {"invalid_packets_total", "Datagrams discarded as malformed or not authentic.",
-       source.invalid_packets},
-      {"trimmed_packets_total", "Datagrams whose payload was dropped and pulled again.",
-       source.trimmed_packets},
-      {"socket_drops_total", "Overflows of the socket receive buffers.", source.socket_drops},
-      {"revocations_total", "Memory reservations taken back from senders.", source.revocations},
-      {"handshakes_total", "Completed handshakes.", source.handshakes},
-      {"failed_handshakes_total", "Failed handshakes.", source.failed_handshakes},
-      {"consumed_messages_total", "Messages the application consumed.", source.consumed_messages},
-      {"rejected_messages_total", "Messages the application rejected.", source.rejected_messages},
-      {"failing_deliveries_total", "Reports of a message that keeps being released.",
-       source.health.failing_deliveries},
-      {"unacknowledged_reports", "Loss reports that wait for the application.",
-       source.unacknowledged_reports},
-      {"unscheduled_bytes_total", "Wire bytes that arrived without link credit.",
-       source.unscheduled_bytes},
-      {"lost_unscheduled_bytes_total", "Wire bytes without link credit that were trimmed or lost.",
-       source.lost_unscheduled_bytes},
-      {"ingress_rule_failures_total", "Times that the declared ingress rule proved missing.",
-       source.ingress_rule_failures},
-      {"connections", "Open connections.", source.connection_count},
-      {"unconsumed_bytes", "Memory reserved for unsettled messages.", source.unconsumed_bytes},
-      {"memory_budget_bytes", "The bound on unconsumed bytes.", source.memory_budget},
-      {"link_estimate_bytes_per_second", "The estimated ingress capacity.", source.link_estimate},
-      {"credit_granted_bytes_total", "Link credit granted.", source.credit.granted},
-      {"credit_outstanding_bytes", "Link credit not yet returned.", source.credit.outstanding},
-      {"credit_late_bytes_total", "Arrivals after their credit had returned.", source.credit.late}};
-  for (const auto& [name, help, value] : totals) {
-    builder.add_series(name, help, value);
-  }
-  for (const auto& [cause, value] :
-       {std::pair("arrived", source.credit.arrived), std::pair("lost", source.credit.lost),
-        std::pair("written_off", source.credit.written_off),
-        std::pair("expired", source.credit.expired)}) {
-    builder.add_series("credit_returned_bytes_total", "Link credit returned to the budget.", value,
-                       {{"cause", cause}});
-  }
-}
-
-void add_peer(const std::string& name, const ConnectionStatistics& source, FamilyBuilder& builder) {
-  const Labels labels = {{"peer", name}};
-  builder.add_series("peer_connected", "1 while the peer is connected and answers.",
-                     source.connected, labels);
-  builder.add_series("peer_oldest_unconfirmed_seconds", "Age of the oldest unconfirmed message.",
-                     convert_to_seconds(source.oldest_unconfirmed_age), labels);
-  builder.add_series("peer_limiter", "1, labelled with what holds that message back.", 1,
-                     {{"peer", name}, {"limiter", std::string(to_string(source.limiter))}});
-  builder.add_series("peer_buffered_bytes", "Memory held for this peer's messages.",
-                     source.buffered_bytes, labels);
-  builder.add_series("peer_pending_messages", "Messages without an outcome.",
-                     source.pending_messages, labels);
-  builder.add_series("peer_pending_bytes", "The size of the messages without an outcome.",
-                     source.pending_bytes, labels);
-  if (!source.receiver_name.empty()) {
-    builder.add_series("peer_receiver_info",
-                       "1, labelled with the receiver that serves the connection.", 1,
-                       {{"peer", name}, {"receiver", source.receiver_name}});
-  }
-  builder.add_series("peer_delivered_messages_total", "Messages delivered.",
-                     source.delivered_messages, labels);
-  builder.add_series("peer_rejected_messages_total", "Messages rejected.", source.rejected_messages,
-                     labels);
-  builder.add_series("peer_delivered_bytes_total", "Payload delivered.", source.delivered_bytes,
-                     labels);
-  builder.add_series("peer_reconnects_total", "Reconnects.", source.reconnects, labels);
-}
-
-void add_path(const std::string& name, const PathStatistics& path, bool is_sender,
-              FamilyBuilder& builder) {
-  const Labels labels = {{"peer", name}, {"path", std::to_string(path.index)}};
-  // Only this series has the address, so a change of address does not restart the others. A
-  // sender's port is left out, since each session has another.
-  Labels route_labels = labels;
-  route_labels.push_back({"uplink", path.uplink});
-  route_labels.push_back(
-      {"address", path.remote_address.substr(
-                      0, is_sender ? std::string::npos : path.remote_address.rfind(':'))});
-  builder.add_series("path_info", "1; the labels name the path's uplink and the peer's address.", 1,
-                     route_labels);
-  builder.add_series("path_usable", "1 while the path works.", path.usable, labels);
-  builder.add_series("path_tcp", "1 if the path runs over TCP instead of UDP.", path.tcp, labels);
-  builder.add_series("path_round_trip_seconds", "Smoothed round-trip time.",
-                     convert_to_seconds(path.round_trip_time), labels);
-  builder.add_series("path_packets_total", "Datagrams in this session.", path.packets, labels);
-  builder.add_series("path_bytes_total", "Bytes in this session.", path.bytes, labels);
-  if (is_sender) {
-    builder.add_series("path_lost_packets_total", "Datagrams lost in this session.",
-                       path.lost_packets, labels);
-    builder.add_series("path_rate_bytes_per_second", "The estimated rate.", path.rate, labels);
-    builder.add_series("path_mtu_bytes", "The confirmed MTU.", path.mtu, labels);
-  }
-}
-
-/// The limiter and the paths are those of the connection with the oldest unconfirmed message.
-void merge_connection(ConnectionStatistics& total, ConnectionStatistics source) {
-  if (std::pair(source.oldest_unconfirmed_age, source.connected) >
-      std::pair(total.oldest_unconfirmed_age, total.connected)) {
-    std::swap(total, source);
-  }
-  total.connected = total.connected || source.connected;
-  for (const auto field :
-       {&ConnectionStatistics::buffered_bytes, &ConnectionStatistics::pending_messages,
-        &ConnectionStatistics::pending_bytes, &ConnectionStatistics::delivered_messages,
-        &ConnectionStatistics::rejected_messages, &ConnectionStatistics::delivered_bytes,
-        &ConnectionStatistics::reconnects}) {
-    total.*field += source.*field;
-  }
+  return family;
 }
 
 template <typename Statistics>
 class Collector final : public prometheus::Collectable {
  public:
   Collector(std::function<Statistics()> get_statistics, const MetricsOptions& options)
-      : get_statistics_(std::move(get_statistics)), max_peers_(options.max_peers) {}
+      : get_statistics_(std::move(get_statistics)), collector_(options.max_peers) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
-    constexpr bool kIsSender = std::is_same_v<Statistics, SenderStatistics>;
-    Statistics statistics = get_statistics_();
-    FamilyBuilder builder(kIsSender ? "pullwire_sender_" : "pullwire_receiver_");
-    add_totals(statistics, builder);
-    add_health(statistics.health, builder);
-    for (const auto& [name, peer] : group_connections(std::move(statistics.connections))) {
-      add_peer(name, peer, builder);
-      for (const PathStatistics& path : peer.paths) {
-        add_path(name, path, kIsSender, builder);
-      }
+    std::vector<prometheus::MetricFamily> families;
+    for (const MetricFamily& family : collector_.collect_families(get_statistics_())) {
+      families.push_back(convert_family(family));
     }
-    return builder.take_families();
+    return families;
   }
 
  private:
-  std::map<std::string, ConnectionStatistics> group_connections(
-      std::vector<ConnectionStatistics> connections) const {
-    const std::lock_guard lock(mutex_);
-    std::map<std::string, ConnectionStatistics> peers;
-    for (ConnectionStatistics& connection : connections) {
-      if (listed_names_.size() < max_peers_) {
-        listed_names_.insert(connection.peer_name);
-      }
-      if (!listed_names_.contains(connection.peer_name)) {
-        connection.peer_name = kOtherPeers;
-        connection.paths.clear();
-        connection.receiver_name.clear();
-      }
-      if (const auto [peer, is_new] = peers.try_emplace(connection.peer_name, connection);
-          !is_new) {
-        merge_connection(peer->second, std::move(connection));
-      }
-    }
-    return peers;
-  }
-
   std::function<Statistics()> get_statistics_;
-  std::size_t max_peers_;
-  mutable std::mutex mutex_;
-  mutable std::set<std::string> listed_names_;
+  mutable MetricsCollector collector_;
 };
 
 }  // namespace

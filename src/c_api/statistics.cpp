@@ -1,17 +1,25 @@
-// Statistics snapshots in the C ABI.
+// Statistics snapshots and metrics in the C ABI.
 #include <deque>
 
 #include "c_api/conversions.hpp"
+#include "runtime/metrics_collector.hpp"
+
+// NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
+struct pullwire_metrics {
+  pullwire::MetricsCollector collector;
+};
 
 namespace pullwire::c_api {
 namespace {
 
-/// Owns the C form of a list of connections. Deques keep their elements' addresses.
+constexpr std::size_t kDefaultMaxPeers = 1000;
+
+/// The C form of a list of connections, whose strings it borrows. Deques keep their elements'
+/// addresses.
 class ConnectionList {
  public:
-  explicit ConnectionList(std::vector<ConnectionStatistics> connections)
-      : source_(std::move(connections)) {
-    for (const ConnectionStatistics& connection : source_) {
+  explicit ConnectionList(const std::vector<ConnectionStatistics>& connections) {
+    for (const ConnectionStatistics& connection : connections) {
       add_connection(connection);
     }
   }
@@ -54,23 +62,37 @@ class ConnectionList {
     pointers_.push_back(&connections_.back());
   }
 
-  std::vector<ConnectionStatistics> source_;
   std::deque<pullwire_path_statistics> paths_;
   std::deque<std::vector<const pullwire_path_statistics*>> path_pointers_;
   std::deque<pullwire_connection_statistics> connections_;
   std::vector<const pullwire_connection_statistics*> pointers_;
 };
 
-template <typename Statistics>
+template <typename Statistics, typename Source>
 struct Snapshot : Statistics {
-  Snapshot(const Statistics& totals, std::vector<ConnectionStatistics> source)
-      : Statistics(totals), list(std::move(source)) {
+  Snapshot(const Statistics& totals, Source&& statistics)
+      : Statistics(totals), source(std::move(statistics)), list(source.connections) {
     this->connections = list.data();
     this->listed_connection_count = list.size();
   }
 
+  Source source;
   ConnectionList list;
 };
+using SenderSnapshot = Snapshot<pullwire_sender_statistics, SenderStatistics>;
+using ReceiverSnapshot = Snapshot<pullwire_receiver_statistics, ReceiverStatistics>;
+
+template <typename SnapshotType>
+pullwire_status format_snapshot(pullwire_metrics* metrics, const SnapshotType* snapshot,
+                                pullwire_text_callback callback, void* context) {
+  return call_guarded([&] {
+    check_not_null(reinterpret_cast<const void*>(callback), "callback");
+    const std::string text =
+        format_metrics(dereference(metrics, "metrics")
+                           .collector.collect_families(dereference(snapshot, "statistics").source));
+    callback(context, text.c_str(), text.size());
+  });
+}
 
 pullwire_health_statistics export_health(const HealthStatistics& health) {
   return {health.certificate_expiry_time, health.storage_failing, health.storage_faults,
@@ -80,18 +102,17 @@ pullwire_health_statistics export_health(const HealthStatistics& health) {
 }  // namespace
 
 pullwire_sender_statistics* export_statistics(SenderStatistics statistics) {
-  return new Snapshot<pullwire_sender_statistics>(
-      {.packets_sent = statistics.packets_sent,
-       .packets_received = statistics.packets_received,
-       .invalid_packets = statistics.invalid_packets,
-       .retransmitted_bytes = statistics.retransmitted_bytes,
-       .health = export_health(statistics.health)},
-      std::move(statistics.connections));
+  return new SenderSnapshot({.packets_sent = statistics.packets_sent,
+                             .packets_received = statistics.packets_received,
+                             .invalid_packets = statistics.invalid_packets,
+                             .retransmitted_bytes = statistics.retransmitted_bytes,
+                             .health = export_health(statistics.health)},
+                            std::move(statistics));
 }
 
 pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
   const CreditStatistics& credit = statistics.credit;
-  return new Snapshot<pullwire_receiver_statistics>(
+  return new ReceiverSnapshot(
       {.packets_received = statistics.packets_received,
        .packets_sent = statistics.packets_sent,
        .invalid_packets = statistics.invalid_packets,
@@ -114,7 +135,7 @@ pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
        .unscheduled_bytes = statistics.unscheduled_bytes,
        .lost_unscheduled_bytes = statistics.lost_unscheduled_bytes,
        .ingress_rule_failures = statistics.ingress_rule_failures},
-      std::move(statistics.connections));
+      std::move(statistics));
 }
 
 // GCC does not apply the visibility of the header to a definition in another namespace.
@@ -122,11 +143,36 @@ pullwire_receiver_statistics* export_statistics(ReceiverStatistics statistics) {
 extern "C" {
 
 void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics) {
-  delete static_cast<Snapshot<pullwire_sender_statistics>*>(statistics);
+  delete static_cast<SenderSnapshot*>(statistics);
 }
 
 void pullwire_receiver_statistics_free(pullwire_receiver_statistics* statistics) {
-  delete static_cast<Snapshot<pullwire_receiver_statistics>*>(statistics);
+  delete static_cast<ReceiverSnapshot*>(statistics);
+}
+
+pullwire_status pullwire_metrics_open(size_t max_peers, pullwire_metrics** metrics) {
+  return call_guarded([&] {
+    pullwire_metrics*& output = dereference(metrics, "metrics");
+    output = new pullwire_metrics{MetricsCollector(max_peers == 0 ? kDefaultMaxPeers : max_peers)};
+  });
+}
+
+pullwire_status pullwire_metrics_format_sender(pullwire_metrics* metrics,
+                                               const pullwire_sender_statistics* statistics,
+                                               pullwire_text_callback callback, void* context) {
+  return format_snapshot(metrics, static_cast<const SenderSnapshot*>(statistics), callback,
+                         context);
+}
+
+pullwire_status pullwire_metrics_format_receiver(pullwire_metrics* metrics,
+                                                 const pullwire_receiver_statistics* statistics,
+                                                 pullwire_text_callback callback, void* context) {
+  return format_snapshot(metrics, static_cast<const ReceiverSnapshot*>(statistics), callback,
+                         context);
+}
+
+void pullwire_metrics_free(pullwire_metrics* metrics) {
+  delete metrics;
 }
 
 }  // extern "C"

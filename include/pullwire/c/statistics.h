@@ -91,6 +91,22 @@ typedef struct pullwire_receiver_statistics {
 void pullwire_sender_statistics_free(pullwire_sender_statistics* statistics);
 void pullwire_receiver_statistics_free(pullwire_receiver_statistics* statistics);
 
+/* Formats statistics for Prometheus, with the series of pullwire/prometheus.hpp. Thread-safe. */
+typedef struct pullwire_metrics pullwire_metrics;
+/* `text` is valid during the call. */
+typedef void (*pullwire_text_callback)(void* context, const char* text, size_t size);
+
+/* The first `max_peers` peer names that it sees get their own series; 0 selects 1000. */
+pullwire_status pullwire_metrics_open(size_t max_peers, pullwire_metrics** metrics);
+/* These two call `callback` once. `statistics` must be from the library. */
+pullwire_status pullwire_metrics_format_sender(pullwire_metrics* metrics,
+                                               const pullwire_sender_statistics* statistics,
+                                               pullwire_text_callback callback, void* context);
+pullwire_status pullwire_metrics_format_receiver(pullwire_metrics* metrics,
+                                                 const pullwire_receiver_statistics* statistics,
+                                                 pullwire_text_callback callback, void* context);
+void pullwire_metrics_free(pullwire_metrics* metrics);
+
 #pragma GCC visibility pop
 #ifdef __cplusplus
 }

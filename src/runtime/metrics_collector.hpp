@@ -1,0 +1,49 @@
+// Turns statistics into metric series. The shared library exports it for pullwire::prometheus.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <set>
+
+#include "pullwire/statistics.hpp"
+
+namespace pullwire {
+
+struct MetricSeries {
+  /// Names and values.
+  std::vector<std::pair<const char*, std::string>> labels;
+  double value = 0;
+};
+
+struct MetricFamily {
+  std::string name;
+  const char* help = "";
+  std::vector<MetricSeries> series;
+
+  bool is_counter() const { return name.ends_with("_total"); }
+};
+
+/// Thread-safe.
+class PULLWIRE_API MetricsCollector {
+ public:
+  /// See MetricsOptions::max_peers.
+  explicit MetricsCollector(std::size_t max_peers) : max_peers_(max_peers) {}
+
+  std::vector<MetricFamily> collect_families(SenderStatistics statistics);
+  std::vector<MetricFamily> collect_families(ReceiverStatistics statistics);
+
+ private:
+  template <typename Statistics>
+  std::vector<MetricFamily> build_families(Statistics statistics);
+  std::map<std::string, ConnectionStatistics> group_connections(
+      std::vector<ConnectionStatistics> connections);
+
+  std::size_t max_peers_;
+  std::mutex mutex_;
+  std::set<std::string> listed_names_;
+};
+
+/// Returns Prometheus's text format, version 0.0.4.
+std::string format_metrics(const std::vector<MetricFamily>& families);
+
+}  // namespace pullwire
