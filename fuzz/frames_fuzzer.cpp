@@ -3,6 +3,7 @@
 #include "base/datagram.hpp"
 #include "fuzz/fuzz_input.hpp"
 #include "wire/frames.hpp"
+#include "wire/member_list.hpp"
 
 namespace pullwire {
 namespace {
@@ -40,6 +41,7 @@ void write_packet(ByteWriter& writer, const SenderPacket& packet) {
   write_frames(writer, packet.status);
   write_frames(writer, packet.connection_statuses);
   write_frames(writer, packet.write_offs);
+  write_frames(writer, packet.member_list_acks);
 }
 
 void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
@@ -53,6 +55,11 @@ void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
   write_frames(writer, packet.connection_windows);
   write_frames(writer, packet.outcomes);
   write_frames(writer, packet.trimmed);
+  if (const auto& frame = packet.member_list) {
+    PW_CHECK(frame->offset + frame->bytes.size() <= frame->list_size &&
+             frame->list_size <= kMaxMemberListSize);
+    write_frame(writer, *frame);
+  }
 }
 
 // Returns nothing if `body` is malformed.

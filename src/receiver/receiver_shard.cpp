@@ -159,6 +159,11 @@ Instant ReceiverShard::poll_transmit(Instant now, TransmitQueue& output) {
   drop_excess_messages(now);
   const Instant attach_time = attaches_->run_timers(now);
   end_replaced_sessions(now);
+  if (context_->member_lists.take_change()) {
+    for (const auto& [number, session] : *sessions_) {
+      session->schedule_member_lists(now);
+    }
+  }
   exchange_with_budget(now);
   // An admission creates demand for link credit, which should leave in the same packet.
   if (!context_->changed_sessions.empty()) {

@@ -9,6 +9,7 @@
 #include "handshake/session_reset.hpp"
 #include "receiver/delay_reporter.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
+#include "receiver/fleet/member_list_cache.hpp"
 #include "receiver/ownership/connection_record.hpp"
 #include "receiver/ownership/fenced_messages.hpp"
 #include "receiver/ownership/report_tracker.hpp"
@@ -42,6 +43,7 @@ struct ShardContext {
   BudgetState budget_state;
   bool is_draining = false;
   StoreAvailability store_availability;
+  MemberListCache member_lists;
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};

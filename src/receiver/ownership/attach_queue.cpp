@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "receiver/session/receiver_session.hpp"
+#include "store/fleet/member_rows.hpp"
 
 namespace pullwire {
 namespace {
@@ -295,16 +296,20 @@ std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   store_probe_time_ = kNever;
   storage_health_.begin_request(now);
   return make_store_request(
-      attach_connections, std::move(operations),
-      [this, now](Instant time, const std::vector<AttachOperation>& executed, auto& results) {
+      attach_with_members, std::move(operations),
+      [this, now, generation = context_.member_lists.get_generation()](
+          Instant time, const std::vector<AttachOperation>& executed, auto& results) {
         transaction_time_ = results ? time - now : Duration();
         is_request_out_ = false;
         store_probe_time_ = results ? kNever : time + kStoreProbeInterval;
         store_status_ = results ? Status() : results.error();
         storage_health_.report_result(store_status_, context_.events);
+        if (results) {
+          context_.member_lists.apply_read(generation, results->members);
+        }
         for (std::size_t index = 0; index < executed.size(); ++index) {
           handle_result(time, executed[index],
-                        results ? std::move((*results)[index])
+                        results ? std::move(results->attaches[index])
                                 : Error{ErrorCode::store_unavailable, results.error().message});
         }
       });

@@ -15,6 +15,18 @@ Error make_full_session_error() {
           fmt::format("a session may have {} connections", kMaxSessionConnections)};
 }
 
+/// Adds `list` to `reply` if the sender has another, unless that could displace the reply's other
+/// fields. Returns the digest of the list that the sender has after the reply.
+std::uint64_t add_member_list(const CachedMemberList& list, std::uint64_t sender_digest,
+                              AttachReply& reply) {
+  if (list.digest == sender_digest ||
+      encode_attach_reply(reply).size() + list.bytes.size() > kMaxAttachSize / 2) {
+    return sender_digest;
+  }
+  reply.member_list = list.list;
+  return list.digest;
+}
+
 }  // namespace
 
 Error ConnectionAcceptor::report_refusal(const std::string& sender_name, const Error& error) {
@@ -193,6 +205,12 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
       std::make_unique<ReceiverConnection>(now, context_, *session, id, request, accepted));
   accepted.record->adopt_fenced_verdicts(now);
   accepted.reply.is_open = connection.make_window(now).is_open;
+  if (request.member_list_digest) {
+    session->subscribe_to_members(
+        now, id, request.group_name,
+        add_member_list(*context_.member_lists.get_list(request.group_name),
+                        *request.member_list_digest, accepted.reply));
+  }
   context_.events.push_back({EventKind::connected, sender.name});
   return std::move(accepted.reply);
 }

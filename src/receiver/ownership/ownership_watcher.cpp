@@ -106,8 +106,12 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   storage_health_.begin_request(now);
   return make_store_request(
       watch_ownerships, std::move(operations),
-      [this, now, records = std::move(records), compares_verdicts](
+      [this, now, records = std::move(records), compares_verdicts,
+       generation = context_.member_lists.get_generation()](
           Instant time, const auto& /*operations*/, const Result<WatchResult>& result) {
+        if (result) {
+          context_.member_lists.apply_read(generation, result->members);
+        }
         if (result && compares_verdicts) {
           is_full_comparison_due_ = !is_full_comparison_due_ &&
                                     records.size() < context_.records.size() &&

@@ -70,6 +70,16 @@ void ReceiverSession::reply_to_attach(Instant now, ConnectionId id, std::vector<
   schedule_urgent_control(now);
 }
 
+void ReceiverSession::subscribe_to_members(Instant now, ConnectionId id,
+                                           const std::string& group_name, std::uint64_t digest) {
+  member_lists_.add_subscriber(id, group_name, digest);
+  schedule_member_lists(now);
+}
+
+void ReceiverSession::schedule_member_lists(Instant now) {
+  schedule_control(std::max(now, member_lists_.update_transfers()));
+}
+
 void ReceiverSession::request_status(Instant now) {
   is_ping_due_ = true;
   probed_paths_ = static_cast<std::uint8_t>((1U << paths_.size()) - 1);
@@ -276,6 +286,11 @@ Status ReceiverSession::handle_connection_frames(Instant now) {
       return status;
     }
   }
+  for (const MemberListAckFrame& frame : packet.member_list_acks) {
+    if (member_lists_.handle_ack(frame)) {
+      schedule_control(now);
+    }
+  }
   if (packet.attach) {
     attaches_.handle_frame(now, *packet.attach);
   }
@@ -455,6 +470,21 @@ void ReceiverSession::send_control(Instant now, TransmitQueue& output) {
     }
   }
   is_ping_due_ = false;
+  send_member_list(now, reply_path, output);
+}
+
+void ReceiverSession::send_member_list(Instant now, std::uint8_t path_index,
+                                       TransmitQueue& output) {
+  Instant send_time = member_lists_.update_transfers();
+  if (send_time <= now && paths_[path_index].get_send_allowance() == kBaseDatagramSize) {
+    PacketBuilder builder(output, kBaseDatagramSize, id_, path_index, next_packet_number_++);
+    member_lists_.write_fragment(now, status_.round_trip_time, builder.get_writer());
+    commit_packet(builder, paths_[path_index]);
+    send_time = member_lists_.update_transfers();
+  }
+  if (send_time != kNever) {
+    schedule_control(send_time > now ? send_time : now + kMaxPollInterval);
+  }
 }
 
 void ReceiverSession::send_close(Instant now, const Error& error, TransmitQueue& output) {

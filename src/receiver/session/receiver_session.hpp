@@ -3,6 +3,7 @@
 
 #include "handshake/handshake.hpp"
 #include "path/packet_builder.hpp"
+#include "receiver/fleet/member_list_publisher.hpp"
 #include "receiver/session/attach_responder.hpp"
 #include "receiver/session/connection_table.hpp"
 #include "receiver/session/lease_estimator.hpp"
@@ -48,6 +49,11 @@ class ReceiverSession {
   std::optional<IncomingAttach> take_attach_request() { return attaches_.take_request(); }
   /// Answers such a request. An accepted one also needs `add_connection`.
   void reply_to_attach(Instant now, ConnectionId id, std::vector<std::byte> reply);
+  /// From now on, sends the attached connection each member list that differs from its sender's.
+  void subscribe_to_members(Instant now, ConnectionId id, const std::string& group_name,
+                            std::uint64_t digest);
+  /// Schedules the next fragment of a member list. Call it when the shard's lists have changed.
+  void schedule_member_lists(Instant now);
 
   /// Starts loading what the session points to into the cache.
   void prefetch_state() const;
@@ -96,6 +102,8 @@ class ReceiverSession {
   /// Sends what the first packet of a round has left. Returns false if the path allows no full one.
   bool send_further_packet(Instant now, std::uint8_t path_index, TransmitQueue& output);
   void send_outcome_packet(Instant now, std::uint8_t path_index, TransmitQueue& output);
+  /// Sends a fragment if one is due, and schedules the next.
+  void send_member_list(Instant now, std::uint8_t path_index, TransmitQueue& output);
   void commit_packet(PacketBuilder& builder, ReceiverPath& path);
 
   ShardContext& context_;
@@ -112,6 +120,7 @@ class ReceiverSession {
   SessionCredit credit_;
   ConnectionTable connections_;
   AttachResponder attaches_;
+  MemberListPublisher member_lists_{context_.member_lists, connections_};
 
   /// The newest status.
   StatusFrame status_;

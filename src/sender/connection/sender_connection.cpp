@@ -109,6 +109,9 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
     if (!is_return) {
       required_store_id_ = request.required_store_id;
     }
+    if (list_observer_ != nullptr && !is_diagnostic) {
+      request.member_list_digest = compute_digest(list_observer_->get_member_list());
+    }
     return encode_attach_request(request);
   };
   // The time allowed for each of several receivers grows with every round, to reach distant ones.
@@ -130,6 +133,7 @@ Instant SenderConnection::update_state(Instant now) {
   if (attachment_ && attachment_->reply && verify_group_store(now) && state_ == State::attaching) {
     handle_reply(now);
   }
+  forward_member_list(now);
   Instant deadline = kNever;
   if (attachment_ && !attachment_->error) {
     if (state_ == State::paused) {
@@ -231,6 +235,20 @@ void SenderConnection::handle_reply(Instant now) {
     }
   }
   policy_.postpone_return(now);
+}
+
+void SenderConnection::forward_member_list(Instant now) {
+  AttachedConnection* connection = find_attachment();
+  if (list_observer_ == nullptr || connection == nullptr || state_ == State::attaching) {
+    return;
+  }
+  std::optional<MemberList> list = std::exchange(attachment_->reply->member_list, std::nullopt);
+  if (std::optional<MemberList> later_list = connection->get_member_lists().take_list()) {
+    list = std::move(later_list);
+  }
+  if (list && *list != list_observer_->get_member_list()) {
+    list_observer_->handle_member_list(now, std::move(*list));
+  }
 }
 
 bool SenderConnection::acknowledge_reports(Instant now) {

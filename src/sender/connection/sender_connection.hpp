@@ -3,6 +3,7 @@
 
 #include "sender/connection/failover_detector.hpp"
 #include "sender/connection/group_store.hpp"
+#include "sender/connection/member_list_observer.hpp"
 #include "sender/connection/store_failover.hpp"
 #include "sender/rollback/attach_history.hpp"
 
@@ -47,6 +48,8 @@ class SenderConnection {
   bool check_wait(Instant now);
   /// From then on it uses only receivers with the group's store. Call it before `update_state`.
   void set_group_store(GroupStore& store) { group_store_ = &store; }
+  /// From then on each attach asks for the group's member list. Call it before `update_state`.
+  void set_member_list_observer(MemberListObserver& observer) { list_observer_ = &observer; }
 
   /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
   bool acknowledge_reports(Instant now);
@@ -85,6 +88,8 @@ class SenderConnection {
   /// Returns whether the attachment's reply has the group's store, and otherwise detaches.
   bool verify_group_store(Instant now);
   void handle_reply(Instant now);
+  /// Passes the latest list that the attachment has received to `list_observer_`.
+  void forward_member_list(Instant now);
   void send_loss_acknowledgement();
   void select_next_receiver();
   /// Lets the receiver's lease outlast two of its control intervals.
@@ -129,6 +134,8 @@ class SenderConnection {
   bool is_held_ = false;
   /// Null outside a group.
   GroupStore* group_store_ = nullptr;
+  /// Null unless the connection fetches its group's member list.
+  MemberListObserver* list_observer_ = nullptr;
   /// As in the latest request of `attachment_`.
   std::optional<UniqueId> required_store_id_;
   /// Whether the outbox may lack the group's store id, so that a restart could choose another.

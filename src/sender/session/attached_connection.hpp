@@ -4,6 +4,7 @@
 #include "sender/messages/backlog_meter.hpp"
 #include "sender/messages/outbox_writer.hpp"
 #include "sender/messages/outcome_sync_tracker.hpp"
+#include "sender/session/member_list_assembler.hpp"
 #include "sender/session/repair_queue.hpp"
 
 namespace pullwire {
@@ -29,6 +30,7 @@ class AttachedConnection {
   ConnectionId get_id() const { return window_.connection_id; }
   SendQueue& get_queue() const { return queue_; }
   RepairQueue& get_repairs() { return repairs_; }
+  MemberListAssembler& get_member_lists() { return member_lists_; }
   const ConnectionWindowFrame& get_window() const { return window_; }
   std::uint64_t get_outcome_index() const { return received_outcomes_.find_absent(0); }
   void set_mode(Mode mode) { mode_ = mode; }
@@ -114,6 +116,7 @@ class AttachedConnection {
   Instant report_repeat_time_ = Instant::min();
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
+  MemberListAssembler member_lists_;
   OutcomeSyncTracker sync_tracker_;
   /// Scratch storage of `write_data_frames`.
   std::vector<std::uint64_t> finished_sequences_;

@@ -65,6 +65,11 @@ ConnectionSet::Effects ConnectionSet::handle_frames(const ReceiverPacket& packet
     AttachExchange* attach = find_attach(packet.attach->connection_id);
     effects.has_progress |= attach != nullptr && attach->handle_frame(*packet.attach);
   }
+  if (packet.member_list) {
+    if (AttachedConnection* connection = find_connection(packet.member_list->connection_id)) {
+      connection->get_member_lists().handle_frame(*packet.member_list);
+    }
+  }
   for (const DetachFrame& frame : packet.detaches) {
     if (AttachedConnection* connection = find_connection(frame.connection_id)) {
       connection->handle_detach(frame);
@@ -136,7 +141,7 @@ bool ConnectionSet::has_due_frames() const {
          std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
          std::ranges::any_of(connections_, [](const auto& connection) {
            return connection->is_waiting_list_due() || connection->are_cancellations_due() ||
-                  connection->is_status_due();
+                  connection->is_status_due() || connection->get_member_lists().is_ack_due();
          });
 }
 
@@ -151,6 +156,10 @@ void ConnectionSet::write_due_frames(ByteWriter& writer) {
   }
   // The receiver ignores a list until a status has echoed the window epoch.
   for (const auto& connection : connections_) {
+    if (MemberListAssembler& lists = connection->get_member_lists();
+        lists.is_ack_due() && writer.get_remaining() >= kMaxMemberListAckSize) {
+      write_frame(writer, lists.take_ack(connection->get_id()));
+    }
     if (connection->are_cancellations_due()) {
       connection->write_cancellations(writer);
     }

@@ -132,6 +132,12 @@ void visit_fields(auto& visit, Is<HorizonRow> auto& row) {
 void visit_fields(auto& visit, Is<ContestRow> auto& row) {
   visit(row.latest_mark);
 }
+void visit_fields(auto& visit, Is<GroupList> auto& group) {
+  visit(group.group_name, group.list);
+}
+void visit_fields(auto& visit, Is<MemberRow> auto& row) {
+  visit(row.groups);
+}
 
 class RowEncoder {
  public:
@@ -158,6 +164,10 @@ class RowEncoder {
     output_.append(text);
   }
   void write_field(const std::string& text) { write_field(std::string_view(text)); }
+  void write_field(const MemberList& list) {
+    const std::vector<std::byte> bytes = encode_member_list(list);
+    write_field(std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
+  }
   /// Writes each series of equal differences once, with its length.
   void write_field(const std::vector<StreamReceipts::Tag>& tags) {
     // The differences of the sequence and the value, and how often they occur.
@@ -249,6 +259,13 @@ class RowDecoder {
   }
   void read_field(UniqueId& id) { id = input_.read_fixed<UniqueId>(); }
   void read_field(std::string& text) { text = input_.read_string(SIZE_MAX); }
+  void read_field(MemberList& list) {
+    if (auto decoded = decode_member_list(input_.read_bytes(input_.read_varint()))) {
+      list = std::move(*decoded);
+    } else {
+      input_.mark_invalid();
+    }
+  }
   void read_field(IntervalSet& set) {
     std::vector<Interval> ranges;
     read_field(ranges);
@@ -343,6 +360,8 @@ RowContent make_content(std::string_view key) {
       return key.size() > sizeof(StreamId) ? IndexRow() : RowContent();
     case RowKind::log:
       return LogRow();
+    case RowKind::members:
+      return MemberRow();
     case RowKind::reply_page:
       return ReplyPageRow();
     case RowKind::report:

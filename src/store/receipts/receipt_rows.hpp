@@ -16,6 +16,7 @@ namespace pullwire {
 enum class RowKind : char {
   connection = 'c',
   fingerprint_page = 'f',
+  members = 'g',
   horizon = 'h',
   index = 'i',
   log = 'l',
@@ -191,10 +192,23 @@ struct ContestRow {
   UniqueId latest_mark;
 };
 
+struct GroupList {
+  std::string group_name;
+  MemberList list;
+  bool operator==(const GroupList&) const = default;
+};
+
+/// The store has at most one, so that a receiver reads one row whatever groups its senders name.
+struct MemberRow {
+  /// Ascending by name. No list is empty.
+  std::vector<GroupList> groups;
+  bool operator==(const MemberRow&) const = default;
+};
+
 /// `std::monostate` stands for a row that does not exist.
-using RowContent =
-    std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
-                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow, LogRow>;
+using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow,
+                                HorizonRow, ReplyPageRow, TagRow, VerdictPageRow,
+                                FingerprintPageRow, ContestRow, LogRow, MemberRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);

@@ -20,9 +20,12 @@ struct WatchResult {
   /// Read before `checks`. Empty if its row is damaged.
   std::optional<ContestState> contest_state;
   std::vector<CheckResult> checks;
+  /// Empty if its row is damaged.
+  std::optional<MemberRow> members;
 };
 
-/// Reads the ContestState, and then calls `check_ownerships` unless `operations` is empty.
+/// Reads the ContestState and the member lists, and then calls `check_ownerships` unless
+/// `operations` is empty.
 Result<WatchResult> watch_ownerships(ReceiptStore& store,
                                      std::span<const CheckOperation> operations);
 
