@@ -68,3 +68,8 @@ empty, and that order decides between versions of a file, so the meter has a rea
 
 A connection with standbys is named after its primary, and programs wait for its `connected` after a failover, so that event stays and gains `receiver_name`.
 A group's connections are read as its members. There the event is `failed_over`, and `connected` is false. Silence is found by the existing keep-alives.
+
+## Ages that were off by the time of an opening
+
+The outbox's clock took the monotonic time from before the opening and the wall time from after it. Each age that crossed a run's end was then wrong by the opening's length,
+which was 20 ms on a busy host and has no bound with a large backlog. It showed as a test that failed in 6 of 16 series of 15 runs, and once in CI. Both clocks are now read together.

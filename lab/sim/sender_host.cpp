@@ -40,6 +40,7 @@ Status SenderHost::start_process() {
                            .outbox_identity = {.names = names},
                            .start_time = read_clock()};
   core_config.read_wall_clock = [this] { return find_current_host().read_wall_clock(); };
+  core_config.start_wall_time = core_config.read_wall_clock();
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
     Result<OpenedOutbox> opened = open_directory_outbox(

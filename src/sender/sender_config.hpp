@@ -33,8 +33,9 @@ struct SenderConfig {
   AuditSink* audit = nullptr;
   /// The clock of `SendOptions::expires_at`.
   WallClock read_wall_clock = [] { return std::chrono::system_clock::time_point(); };
-  /// The `now` of the construction.
+  /// Both clocks at one moment, at or before the construction.
   Instant start_time;
+  std::chrono::system_clock::time_point start_wall_time;
 };
 
 struct UplinkConfig {

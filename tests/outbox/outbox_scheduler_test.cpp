@@ -33,7 +33,8 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
                                                   .recovered_outbox = outbox.recovered,
                                                   .max_outbox_size = max_outbox_size_,
                                                   .read_wall_clock = [this] { return wall_time_; },
-                                                  .start_time = now_},
+                                                  .start_time = now_ - opening_time_,
+                                                  .start_wall_time = wall_time_ - opening_time_},
                                      random_, static_cast<ClientHandshakeFactory&>(*this));
     for (std::size_t index = 0; index < connection_count; ++index) {
       require_value(core_->add_connection(
@@ -125,6 +126,7 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
   SystemRandom random_;
   Instant now_{1000s};
   WallTime wall_time_ = kWallTime;
+  Duration opening_time_{};
   std::uint64_t max_outbox_size_ = 1024_MiB;
   std::unique_ptr<OutboxStore> store_;
   std::unique_ptr<SenderCore> core_;
@@ -681,6 +683,13 @@ TEST_F(BacklogStatisticsTest, StepsOfTheWallClockDuringARunChangeNoAge) {
     restart_sender(3s);
     expect_backlog(1, 100, age += 3s);
   }
+}
+
+TEST_F(BacklogStatisticsTest, TheTimeThatAnOpeningTakesCountsOnce) {
+  store_messages(1, 100);
+  opening_time_ = 300ms;
+  restart_sender(3s);
+  expect_backlog(1, 100, 3s);
 }
 
 TEST_F(BacklogStatisticsTest, ImplausibleDowntimeCountsAsNone) {

@@ -73,15 +73,17 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
     return poller ? descriptor.error() : poller.error();
   }
   const OutboxNames names{options.credentials.name(), outbox.name};
-  SenderRuntime::Resources resources{.config = {.max_message_size = options.max_message_size,
-                                                .sender_name = names.sender_name,
-                                                .outbox_identity = {.names = names},
-                                                .has_increasing_tags = options.increasing_tags,
-                                                .max_outbox_size = outbox.max_size,
-                                                .read_wall_clock = std::chrono::system_clock::now,
-                                                .start_time = read_clock()},
-                                     .poller = std::move(*poller),
-                                     .signal_descriptor = std::move(*descriptor)};
+  SenderRuntime::Resources resources{
+      .config = {.max_message_size = options.max_message_size,
+                 .sender_name = names.sender_name,
+                 .outbox_identity = {.names = names},
+                 .has_increasing_tags = options.increasing_tags,
+                 .max_outbox_size = outbox.max_size,
+                 .read_wall_clock = std::chrono::system_clock::now,
+                 .start_time = read_clock(),
+                 .start_wall_time = std::chrono::system_clock::now()},
+      .poller = std::move(*poller),
+      .signal_descriptor = std::move(*descriptor)};
   if (outbox.directory) {
     static SystemRandom random;
     auto opened = open_directory_outbox(get_posix_file_system(), random, *outbox.directory, {},
