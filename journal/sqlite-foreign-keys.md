@@ -56,3 +56,8 @@ An explicit `DELETE` runs its actions, also when a later statement inserts the s
 pair is the usual way to replace a parent together with its children, so the upgrade step asks for a review of it.
 
 `tests/python/test_sqlite_constraints.py` has the tests.
+
+## A table with one uncheckable key
+
+`foreign_key_check` fails for a whole table if one of its keys needs the application's collation, so the first version skipped that table's other keys too.
+Such a table now gets one generated query for each key. Registering a stand-in collation was not tried: it would misread the indexes that the real one has ordered.

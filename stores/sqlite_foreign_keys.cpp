@@ -15,6 +15,20 @@ constexpr const char* kListTables =
     "SELECT name FROM main.sqlite_master WHERE type = 'table' AND rootpage <> 0";
 constexpr const char* kCountViolations =
     "SELECT count(*) FROM pragma_foreign_key_check($1, 'main')";
+/// Returns, for each foreign key of table $1, a query that counts its violations. As in SQLite's
+/// own check, the comparison has the parent's affinity and collation.
+constexpr const char* kListKeyQueries = R"(
+  SELECT printf('SELECT count(*) FROM main."%w" AS child WHERE ', $1) ||
+         group_concat(printf('child."%w" IS NOT NULL', "from"), ' AND ') ||
+         iif(EXISTS (SELECT 1 FROM pragma_table_info("table", 'main')),
+             printf(' AND NOT EXISTS (SELECT 1 FROM main."%w" AS parent WHERE %s)', "table",
+                    group_concat(printf('parent."%w" = +child."%w"', parent_column, "from"),
+                                 ' AND ')),
+             '')
+  FROM (SELECT *, coalesce("to", (SELECT name FROM pragma_table_info("table", 'main')
+                                  WHERE pk = seq + 1)) AS parent_column
+        FROM pragma_foreign_key_list($1, 'main'))
+  GROUP BY id)";
 constexpr const char* kFindDeleteAction = R"(
   SELECT 1 FROM pragma_foreign_key_list($2)
   WHERE "table" = $1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT'))";
@@ -22,9 +36,28 @@ constexpr const char* kFindDeleteAction = R"(
 /// SQLite cannot check a reference to columns that are no key, nor a key that needs a collation or
 /// a function of the application's own connections. It refuses writes to such a key too.
 bool is_uncheckable_key(const Error& error) {
-  constexpr std::array kMessages{"foreign key mismatch", "no such collation", "unknown function"};
+  constexpr std::array kMessages{"foreign key mismatch", "no such collation", "unknown function",
+                                 "no such column", "no query solution"};
   return std::ranges::any_of(
       kMessages, [&](const char* text) { return error.message.find(text) != std::string::npos; });
+}
+
+/// For a table that kCountViolations cannot check as a whole. Skips only the uncheckable keys.
+Result<std::int64_t> count_violations_by_key(const StatementRunner& run_statement,
+                                             const sql::Row& table) {
+  const auto queries = run_statement({kListKeyQueries, table});
+  if (!queries) {
+    return queries.error();
+  }
+  std::int64_t violation_count = 0;
+  for (const sql::Row& query : *queries) {
+    const auto rows = run_statement({std::get<std::string>(query.at(0))});
+    if (!rows && !is_uncheckable_key(rows.error())) {
+      return rows.error();
+    }
+    violation_count += rows ? get_integer(rows->at(0), 0) : 0;
+  }
+  return violation_count;
 }
 
 /// Reads each table that has a foreign key.
@@ -39,7 +72,12 @@ Result<std::int64_t> count_violations(const StatementRunner& run_statement) {
     if (!rows && !is_uncheckable_key(rows.error())) {
       return rows.error();
     }
-    violation_count += rows ? get_integer(rows->at(0), 0) : 0;
+    const Result<std::int64_t> count =
+        rows ? Result(get_integer(rows->at(0), 0)) : count_violations_by_key(run_statement, table);
+    if (!count) {
+      return count;
+    }
+    violation_count += *count;
   }
   return violation_count;
 }

@@ -141,6 +141,25 @@ class SqliteConstraintTest(EndpointCase):
             self.open_consumer(["DELETE FROM accounts WHERE id = 1"])
         self.assertEqual(self.read_column("SELECT id FROM accounts"), [0, 1, 2, 4, 5, 6])
 
+    def test_schema_checks_the_other_keys_of_a_table_with_a_custom_collation(self) -> None:
+        with contextlib.closing(sqlite3.connect(self.directory / "ledger.db")) as database:
+            database.create_collation("by_length", lambda left, right: len(left) - len(right))
+            database.executescript(
+                "CREATE TABLE users (name COLLATE by_length UNIQUE);"
+                "CREATE TABLE books (year INTEGER, code COLLATE NOCASE, PRIMARY KEY (code, year));"
+                "CREATE TABLE pages (id INTEGER PRIMARY KEY);"
+                'CREATE TABLE "my ""notes" (name REFERENCES users (name), code, year TEXT,'
+                " page REFERENCES pages (id), FOREIGN KEY (code, year) REFERENCES books);"
+                "INSERT INTO books VALUES (2000, 'A'), (2001, 'A');"
+                "INSERT INTO pages VALUES (1), (2);"
+                """INSERT INTO "my ""notes" VALUES ('x', 'a', '2000', 1), ('x', NULL, 1, NULL)"""
+            )
+        unused = ["DELETE FROM books WHERE year = 2001", "DELETE FROM pages WHERE id = 2"]
+        self.open_consumer(unused).close(TIMEOUT)
+        for statement in ["DELETE FROM books", "DELETE FROM pages", "DROP TABLE pages"]:
+            with self.assertRaisesRegex(pullwire.Error, "violations from 0 to 1"):
+                self.open_consumer([statement])
+
     def run_in_apply(self, *statements: str) -> list[str]:
         """Returns the errors. After the first one, `apply` does nothing."""
         errors: list[str] = []
