@@ -26,8 +26,18 @@ showed that this stored other values without an error.
 | `currval` in a child's values or in its column's default | Every child got the batch's last parent. | Only consecutive rows are joined. An application can write one loop for each table. |
 | A `STABLE` function that reads the table | It saw no earlier row of its statement. | Function calls are declined, apart from a few built-in ones. |
 | The same function in field notation, `($1::bigint).name` | The same. | A field selection is declined. |
-| A rule with `DO ALSO UPDATE` that keeps a total | The total had one row of each statement. | None, since the text does not show a rule. The manual says to use `execute`. |
+| A rule with `DO ALSO UPDATE` that keeps a total | The total had one row of each statement. | A probe precedes the joined statement; see below. |
 | A NULL as an operand | It took the type of other messages' values, so `coalesce($1, $2)` rounded an integer. | An operand needs a cast. |
+
+The text does not show a rule, so the server has to be asked. The last option was built; the others were only reasoned about.
+
+| Option | Verdict |
+| --- | --- |
+| Read `relhasrules` once | It misses a rule that is added later. |
+| Read it in each transaction | A REPEATABLE READ snapshot misses a rule whose creation the insert has waited for. |
+| Put the insert into a `WITH` | The server allows a single unconditional `DO INSTEAD` there. |
+| An empty `INSERT ... ON CONFLICT DO NOTHING`, which the rewriter refuses for every rule | Running it fires statement triggers, and `EXPLAIN` plans it each time. |
+| **Only parse that statement,** in the same pipeline | Parsing runs the rewriter and locks the table. It adds no round trip. After a refusal, the transaction is repeated without joining. |
 
 An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 µs at the server, one run each), so larger arrays would only use memory.
 

@@ -33,6 +33,8 @@ class BatchTransaction final : public Transaction {
 
   /// Whether its error is a refusal, as RefusalHistory defines it.
   bool is_refused() const { return is_statement_error_ && !is_database_at_fault(*error_); }
+  /// See `InsertJoiner::has_met_rule`. Call it before the connection is closed.
+  bool has_met_rule() const { return inserts_.has_met_rule(); }
   /// It must have failed.
   const Error& get_error() const { return *error_; }
 
@@ -52,7 +54,8 @@ class BatchTransaction final : public Transaction {
   Connection& connection_;
   std::span<PendingMessage* const> batch_;
   std::span<Receipt> receipts_;
-  InsertJoiner inserts_{std::bind_front(&BatchTransaction::append_statement, this)};
+  InsertJoiner inserts_{std::bind_front(&BatchTransaction::append_statement, this),
+                        std::bind_front(&Connection::has_refused_probe, &connection_)};
   bool has_replies_ = false;
   std::vector<std::pair<PendingMessage*, Receipt>> rejections_;
   std::optional<Error> error_;

@@ -61,7 +61,8 @@ void InsertJoiner::flush_rows() {
   }
   byte_count_ = 0;
   const auto array_count = static_cast<std::size_t>(std::ranges::count(has_values, true));
-  if (!statement_ || rows.size() <= 1 || array_count == 0) {
+  if (!statement_ || rows.size() <= 1 || array_count == 0 ||
+      is_probe_refused_(statement_->get_rule_probe())) {
     for (Row& row : rows) {
       queue_statement_({text_, std::move(row)});
     }
@@ -75,8 +76,15 @@ void InsertJoiner::flush_rows() {
       }
     }
   }
+  if (queued_probes_.insert(statement_->get_rule_probe()).second) {
+    queue_statement_({.text = statement_->get_rule_probe(), .is_probe = true});
+  }
   queue_statement_(
       {.text = statement_->format_array_statement(has_values), .batch = std::move(rows)});
+}
+
+bool InsertJoiner::has_met_rule() const {
+  return std::ranges::any_of(queued_probes_, is_probe_refused_);
 }
 
 }  // namespace pullwire::sql

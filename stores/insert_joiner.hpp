@@ -1,6 +1,8 @@
 // Joins the rows of `Transaction::insert_row` into statements with array parameters.
 #pragma once
 
+#include <set>
+
 #include "insert_statement.hpp"
 #include "sql_connection.hpp"
 
@@ -10,18 +12,27 @@ namespace pullwire::sql {
 /// may depend on the rows of another table. Not thread-safe.
 class InsertJoiner {
  public:
-  explicit InsertJoiner(std::function<void(Statement)> queue_statement)
-      : queue_statement_(std::move(queue_statement)) {}
+  /// `is_probe_refused` is `Connection::has_refused_probe`.
+  InsertJoiner(std::function<void(Statement)> queue_statement,
+               std::function<bool(const std::string&)> is_probe_refused)
+      : queue_statement_(std::move(queue_statement)),
+        is_probe_refused_(std::move(is_probe_refused)) {}
 
   /// A statement that cannot be joined is passed on as it is, after the collected rows.
   void add_row(std::string_view text, Row parameters);
   /// Passes on the collected rows. Call it before any other statement is queued.
   void flush_rows();
+  /// Whether the transaction has failed because rows were joined for a table with a rule. The next
+  /// transaction of its connection does not join them.
+  bool has_met_rule() const;
 
  private:
   bool can_join_row(const Row& row) const;
 
   std::function<void(Statement)> queue_statement_;
+  std::function<bool(const std::string&)> is_probe_refused_;
+  /// A probe locks its table, so no rule can be added until the transaction ends.
+  std::set<std::string> queued_probes_;
   /// The text of the latest row, and its statement if it can be joined.
   std::string text_;
   std::optional<InsertStatement> statement_;

@@ -157,6 +157,8 @@ std::optional<InsertStatement> InsertStatement::parse(std::string_view text) {
 
   InsertStatement statement;
   statement.head_ = text.substr(0, keyword->offset);
+  statement.rule_probe_ = std::string(text.substr(0, table->offset + table->text.size())) +
+                          " DEFAULT VALUES ON CONFLICT DO NOTHING";
   std::size_t segment_offset = opening->offset + 1;
   for (int depth = 1; depth != 0;) {
     const Token* token = reader.take_token();

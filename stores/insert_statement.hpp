@@ -22,6 +22,9 @@ class InsertStatement {
   /// Returns the statement that takes an array for each parameter whose element of `has_values` is
   /// true, in that order, and NULL for the others. `has_values` covers `get_parameter_count`.
   std::string format_array_statement(const std::vector<bool>& has_values) const;
+  /// Returns a statement that PostgreSQL refuses to parse if a rule would rewrite this one, also
+  /// through a view. A rule's action runs once for each statement, so joining would change it.
+  const std::string& get_rule_probe() const { return rule_probe_; }
 
  private:
   struct Segment {
@@ -34,6 +37,7 @@ class InsertStatement {
   std::string head_;
   std::vector<Segment> expressions_;
   std::string tail_;
+  std::string rule_probe_;
   std::size_t parameter_count_ = 0;
 };
 

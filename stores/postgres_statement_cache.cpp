@@ -54,6 +54,11 @@ StatementCache::Lookup StatementCache::add_statement(const std::string& text,
   return lookup;
 }
 
+void StatementCache::add_probe() {
+  unnamed_key_.clear();
+  pending_results_.push_back({nullptr, true});
+}
+
 void StatementCache::finish_pipeline(std::size_t success_count, std::string_view error_state) {
   unnamed_key_.clear();
   std::vector<std::string> erased_keys;

@@ -60,10 +60,13 @@ TEST(InsertStatementTest, OtherFormsAreDeclined) {
 /// Returns the first letter of each statement's table, and its number of rows.
 std::string join_rows(const std::vector<std::pair<std::string, sql::Value>>& calls) {
   std::string result;
-  sql::InsertJoiner joiner([&](const sql::Statement& statement) {
-    result += statement.text.at(std::string_view("INSERT INTO ").size());
-    result += std::to_string(std::max<std::size_t>(statement.batch.size(), 1));
-  });
+  const auto queue_statement = [&](const sql::Statement& statement) {
+    if (!statement.is_probe) {
+      result += statement.text.at(std::string_view("INSERT INTO ").size());
+      result += std::to_string(std::max<std::size_t>(statement.batch.size(), 1));
+    }
+  };
+  sql::InsertJoiner joiner(queue_statement, [](const std::string& /*text*/) { return false; });
   for (const auto& [text, value] : calls) {
     joiner.add_row(text, {value});
   }
@@ -203,6 +206,41 @@ TEST_F(PostgresJoinedInsertTest, ABatchTakesOneStatementAndKeepsItsOrder) {
   expect_delivered(sender_, 2);
   EXPECT_EQ(query_value("SELECT string_agg(tag::text, '' ORDER BY position) FROM entries"), "5391");
   EXPECT_EQ(query_value("SELECT count(DISTINCT cmin::text) FROM entries WHERE amount = 0.05"), "1");
+}
+
+TEST_F(PostgresJoinedInsertTest, ARuleRunsForEachRow) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+      CREATE TABLE totals AS SELECT 0::bigint AS total;
+      CREATE TABLE also_entries (tag BIGINT);
+      CREATE RULE add_tag AS ON INSERT TO also_entries DO UPDATE totals SET total = total + NEW.tag;
+      CREATE VIEW "Entry view" AS TABLE also_entries;
+      CREATE TABLE instead_entries (tag BIGINT);
+      CREATE RULE add_tag AS ON INSERT TO instead_entries
+        DO INSTEAD UPDATE totals SET total = total + NEW.tag)"));
+  apply_batch(1, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    for (const std::string table : {"also_entries", R"(public."Entry view")", "instead_entries"}) {
+      for (const int tag : {1, 2, 3}) {
+        transaction.insert_row("INSERT INTO " + table + " (tag) VALUES ($1)", tag);
+      }
+    }
+  });
+  expect_delivered(sender_, 2);
+  EXPECT_EQ(query_value("SELECT total FROM totals"), "18");
+  EXPECT_EQ(failure_count_, 0);
+}
+
+TEST_F(PostgresJoinedInsertTest, RowsAreJoinedForATableThatCannotRunTheRuleProbe) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE DOMAIN amount AS BIGINT NOT NULL;"
+      "CREATE TABLE entries (tag amount UNIQUE DEFERRABLE) PARTITION BY RANGE (tag);"
+      "CREATE TABLE all_entries PARTITION OF entries DEFAULT"));
+  apply_batch(1, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    for (const int tag : {1, 2, 3}) {
+      transaction.insert_row("INSERT INTO entries VALUES ($1)", tag);
+    }
+  });
+  expect_delivered(sender_, 2);
+  EXPECT_EQ(query_value("SELECT count(*) FROM entries GROUP BY cmin::text"), "3");
 }
 
 TEST_F(PostgresJoinedInsertTest, CurrvalIsTheKeyOfTheMessagesOwnParent) {
