@@ -3,6 +3,7 @@
 #include <mutex>
 
 #include "c_api/conversions.hpp"
+#include "runtime/sender/pending_flush.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the C header names these types.
 struct pullwire_connection {
@@ -30,6 +31,10 @@ struct pullwire_sender {
   std::mutex mutex;
   std::deque<pullwire_connection> connections;
   std::deque<pullwire_group> groups;
+};
+
+struct pullwire_flush {
+  std::vector<pullwire::PendingFlush> parts;
 };
 // NOLINTEND(readability-identifier-naming)
 
@@ -211,6 +216,13 @@ pullwire_status send_payload(const void* payload, std::size_t size,
     }
     return {};
   });
+}
+
+/// `targets` are senders or connections.
+template <typename Target>
+void begin_flush(std::span<const Target> targets, pullwire_flush** flush) {
+  pullwire_flush*& output = dereference(flush, "flush");
+  output = new pullwire_flush{std::vector<PendingFlush>(targets.begin(), targets.end())};
 }
 
 }  // namespace
@@ -466,6 +478,45 @@ bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* t
 
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key) {
   return group->group.get_member_index(key);
+}
+
+pullwire_status pullwire_sender_begin_flush(pullwire_sender* sender, pullwire_flush** flush) {
+  return call_guarded([&] { begin_flush<Sender>({&read_sender(sender), 1}, flush); });
+}
+
+pullwire_status pullwire_connection_begin_flush(pullwire_connection* connection,
+                                                pullwire_flush** flush) {
+  return call_guarded([&] { begin_flush<Connection>({&read_connection(connection), 1}, flush); });
+}
+
+pullwire_status pullwire_group_begin_flush(pullwire_group* group, pullwire_flush** flush) {
+  return call_guarded(
+      [&] { begin_flush<Connection>(dereference(group, "group").group.get_connections(), flush); });
+}
+
+pullwire_status pullwire_flush_poll(pullwire_flush* flush) {
+  return call_guarded([&] {
+    // Every part is polled, because a poll also keeps its backlog draining.
+    Status result;
+    for (const PendingFlush& part : dereference(flush, "flush").parts) {
+      const Status status = part.poll_status();
+      result = result ? status : result;
+    }
+    return result;
+  });
+}
+
+void pullwire_flush_free(pullwire_flush* flush) {
+  delete flush;
+}
+
+pullwire_status pullwire_sender_abort_unstored_message(pullwire_sender* sender,
+                                                       const pullwire_message_id* id) {
+  return call_guarded([&] {
+    check_not_null(id, "id");
+    return PendingFlush(read_sender(sender))
+        .withdraw_unstored_message({convert_id(id->stream_id), id->sequence});
+  });
 }
 
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {

@@ -227,6 +227,24 @@ pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t
 bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag);
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key);
 
+/* A flush for event loops and bindings, which occupies no thread. It covers the messages that were
+ * accepted before it began. Free it before its sender. */
+typedef struct pullwire_flush pullwire_flush;
+pullwire_status pullwire_sender_begin_flush(pullwire_sender* sender, pullwire_flush** flush);
+pullwire_status pullwire_connection_begin_flush(pullwire_connection* connection,
+                                                pullwire_flush** flush);
+pullwire_status pullwire_group_begin_flush(pullwire_group* group, pullwire_flush** flush);
+/* Never waits, and returns PULLWIRE_TIMEOUT while one of the messages has no outcome. Call it after
+ * each poll of completions and at least every 25 ms, which keeps a backlog on the disk draining. */
+pullwire_status pullwire_flush_poll(pullwire_flush* flush);
+void pullwire_flush_free(pullwire_flush* flush);
+
+/* Gives up the wait for PULLWIRE_EVENT_STORED after a `try_send`, as the timeout of a `send` does.
+ * A disk that has not failed gets 250 ms. Returns PULLWIRE_OK if the message is stored, and
+ * PULLWIRE_TIMEOUT if it is aborted: it is then never sent, and gets no completion. */
+pullwire_status pullwire_sender_abort_unstored_message(pullwire_sender* sender,
+                                                       const pullwire_message_id* id);
+
 /* Lets the outbox forget the outcome, and frees `completion`. */
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion);
 /* Does that for each of `completions`, with less locking. If it fails, they are only freed. */
