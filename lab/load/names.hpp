@@ -9,6 +9,8 @@ namespace pullwire::lab {
 
 /// A group needs a name for an outbox in memory.
 inline constexpr const char* kGroupOutboxName = "lab";
+/// `GroupOptions::name`, and the name of the member list.
+inline constexpr const char* kGroupName = "aggregators";
 
 std::string get_gateway_name(std::uint32_t gateway);
 std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);

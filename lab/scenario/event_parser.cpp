@@ -100,6 +100,25 @@ class EventParser {
       case EventKind::promote_replica:
         check_database();
         break;
+      case EventKind::add_member:
+      case EventKind::remove_member:
+        select_member();
+        break;
+    }
+  }
+
+  void select_member() {
+    required_keys_.emplace_back("aggregator");
+    select_aggregators();
+    const AggregatorSpec& spec = scenario_.aggregators;
+    if (spec.lane_count == 0) {
+      table_.report_error("kind",
+                          fmt::format("{} needs aggregators.lanes", to_string(event_.kind)));
+    } else if (event_.length) {
+      table_.report_error("for_s", fmt::format("{} has no end", to_string(event_.kind)));
+    } else if (event_.kind == EventKind::add_member && event_.aggregators.size() == 1 &&
+               event_.aggregators.front() < spec.count_initial_members()) {
+      table_.report_error("aggregator", "is one of aggregators.initial_members");
     }
   }
 
@@ -179,9 +198,15 @@ class EventParser {
 /// Whether the two events cannot both be in effect.
 bool are_exclusive(const Event& left, const Event& right) {
   if (left.is_aggregator_fault() && right.is_aggregator_fault()) {
-    return (left.kind == EventKind::stop_aggregator || right.kind == EventKind::stop_aggregator) &&
-           std::ranges::any_of(left.aggregators,
-                               [&](auto index) { return right.selects_aggregator(index); });
+    const auto has_kind = [&](EventKind kind) { return left.kind == kind || right.kind == kind; };
+    // An added member can have later faults, and can be removed.
+    const bool stops_member =
+        has_kind(EventKind::add_member)
+            ? left.kind == right.kind
+            : has_kind(EventKind::stop_aggregator) || has_kind(EventKind::remove_member);
+    return stops_member && std::ranges::any_of(left.aggregators, [&](auto index) {
+             return right.selects_aggregator(index);
+           });
   }
   return left.is_database_fault() && right.is_database_fault();
 }

@@ -50,7 +50,7 @@ bool Event::is_database_fault() const {
 
 bool Event::is_aggregator_fault() const {
   return kind == EventKind::pause_aggregator || kind == EventKind::kill_aggregator ||
-         kind == EventKind::stop_aggregator;
+         kind == EventKind::stop_aggregator || is_member_change();
 }
 
 bool Event::is_gateway_fault() const {

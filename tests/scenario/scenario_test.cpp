@@ -134,6 +134,27 @@ TEST(ScenarioTest, RefusesEventsThatTheDatabaseOrAnAggregatorCannotHave) {
   }
 }
 
+TEST(ScenarioTest, RefusesMembersThatTheGroupCannotHave) {
+  const std::vector<std::pair<std::string, std::string>> cases = {
+      {"aggregators.group=false", "lanes: needs aggregators.group"},
+      {"aggregators.lanes=0", "initial_members: needs aggregators.lanes"},
+      {"aggregators.initial_members=4", "outside [1, 3]"},
+      {"aggregators.seed_members=3", "outside [1, 2]"},
+      {"events.0.aggregator=1", "is one of aggregators.initial_members"},
+      {"events.0.for_s=1", "add_member has no end"},
+      {"events=[{at_s=1, kind='remove_member'}]", "aggregator: required"},
+      {"events.1.kind='add_member'", "add_member at 2 s overlaps add_member at 1 s"},
+      {"seed=2", "no error"}};
+  for (const auto& [assignment, expected] : cases) {
+    EXPECT_THAT(get_parse_error(kMinimalScenario,
+                                {"aggregators={count=3, group=true, lanes=4, initial_members=2}",
+                                 R"(events=[{at_s=1, kind="add_member", aggregator=2},
+                                            {at_s=2, kind="remove_member", aggregator=2}])",
+                                 assignment}),
+                HasSubstr(expected));
+  }
+}
+
 TEST(ScenarioTest, DilatesTheReplicaLag) {
   const Scenario scenario =
       build_scenario({"aggregators={store='postgres', replica='asynchronous', replica_lag_s=2}"});
