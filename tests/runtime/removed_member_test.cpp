@@ -117,6 +117,97 @@ TEST_F(RemovedMemberTest, OutboxInMemoryIsBehind) {
   expect_report_and_flag_after_a_wipe();
 }
 
+/// Programs with one certificate and one group name, each with an unnamed directory outbox.
+class UnnamedOutboxesTest : public RemovedMemberTest {
+ protected:
+  /// Starts the outbox in `directory_name`. With `sends_messages_`, it delivers one message to the
+  /// last of `members`.
+  /// Expects `outbox_behind` for the connections in `expected_names`, and no others.
+  void run_program(const std::string& directory_name, const std::vector<std::string>& members,
+                   const std::set<std::string>& expected_names = {}) {
+    SCOPED_TRACE(testing::Message() << "start " << ++tag_ << ", of " << directory_name);
+    outbox_ = Outbox::in_directory(directory_.get_path() / directory_name);
+    Sender sender = open_gateway();
+    GroupOptions options{.name = "ledger"};
+    for (const std::string& name : members) {
+      options.members.push_back({name, receivers_.at(name)->get_addresses()});
+    }
+    Connection last = unwrap_result(sender.connect_group(options)).get_connections().back();
+    // A member connects once every connection of the group has had its reply.
+    wait_for_connections(sender);
+    if (sends_messages_) {
+      unwrap_result(last.send(make_payload(tag_, 100), {.tag = tag_}));
+      receive_message(*receivers_.at(members.back())).consume();
+      expect_delivered(sender, 1);
+    }
+    std::set<std::string> names;
+    wait_until([&] {
+      for (const Event& event : sender.poll_events()) {
+        if (event.kind == EventKind::outbox_behind) {
+          names.insert(event.peer_name);
+        }
+      }
+      return std::ranges::includes(names, expected_names);
+    });
+    EXPECT_EQ(names, expected_names);
+    sender.acknowledge_reports();
+  }
+
+  /// A message would wait behind the `receipts_lost` of a restore.
+  bool sends_messages_ = true;
+  std::uint64_t tag_ = 0;
+  Receiver third_ = open_receiver({.credentials = issue_credentials("c.test"), .receipts = store_});
+  std::map<std::string, Receiver*> receivers_{
+      {"a.test", &removed_}, {"b.test", &added_}, {"c.test", &third_}};
+};
+
+TEST_F(UnnamedOutboxesTest, ProgramsWithoutACommonMemberHaveOneReport) {
+  run_program("older", {"a.test"});
+  // This start is the same as one after a wipe.
+  run_program("newer", {"b.test"}, {"a.test"});
+  for (int round = 0; round < 2; ++round) {
+    run_program("older", {"a.test"});
+    run_program("newer", {"b.test"});
+  }
+}
+
+TEST_F(UnnamedOutboxesTest, NewMemberOfAnotherProgramRaisesNoReport) {
+  run_program("older", {"a.test"});
+  run_program("newer", {"b.test"}, {"a.test"});
+  run_program("older", {"a.test", "c.test"});
+  run_program("newer", {"b.test"});
+}
+
+TEST_F(UnnamedOutboxesTest, WipedOutboxIsBehindOnceARestoreReturnsTheReceipts) {
+  run_program("original", {"a.test"});
+  auto later_rows = store_->copy_rows();
+  store_->restore_rows({});
+  sends_messages_ = false;
+  run_program("replacement", {"b.test"});
+  store_->restore_rows(std::move(later_rows));
+  run_program("replacement", {"b.test"}, {"a.test"});
+}
+
+TEST_F(UnnamedOutboxesTest, WipedOutboxIsBehindAgainOnceARestoreReturnsMoreReceipts) {
+  run_program("original", {"a.test"});
+  auto earlier_rows = store_->copy_rows();
+  run_program("original", {"a.test"});
+  auto later_rows = store_->copy_rows();
+  store_->restore_rows(std::move(earlier_rows));
+  sends_messages_ = false;
+  run_program("replacement", {"b.test"}, {"a.test"});
+  store_->restore_rows(std::move(later_rows));
+  run_program("replacement", {"b.test"}, {"a.test"});
+}
+
+TEST_F(UnnamedOutboxesTest, BackupIsBehindALaterOutboxWithACommonMember) {
+  run_program("backup", {"b.test"});
+  run_program("replacement", {"b.test", "c.test"}, {"b.test"});
+  run_program("backup", {"b.test"}, {"c.test"});
+  run_program("replacement", {"b.test", "c.test"}, {"b.test"});
+  run_program("backup", {"b.test"}, {"c.test"});
+}
+
 /// Only release 0.2.0 has attached the connection of the removed member, so its row names no group.
 class UpgradedRemovedMemberTest : public RemovedMemberTest {
  protected:

@@ -43,6 +43,19 @@ TEST_F(MemberRemovalTest, WipedOutboxIsReported) {
   EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
 }
 
+TEST_F(MemberRemovalTest, WipeIsReportedOnceARestoreReturnsTheReceipts) {
+  const RowMap later_rows = world_->get_store(0)->take_backup();
+  world_->restore_database(0, {});
+  world_->restore_outbox(0, {});
+  start_without_member();
+  ASSERT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 0U);
+  world_->restore_database(0, later_rows);
+  world_->run_for(10s);
+  world_->kill_sender(0);
+  start_without_member();
+  EXPECT_EQ(get_sender().get_event_count(EventKind::outbox_behind), 1U);
+}
+
 TEST_F(MemberRemovalTest, WipeBeforeTheFirstStartAfterAnUpgradeIsReported) {
   world_->restore_database(0, remove_group_names(world_->get_store(0)->take_backup()));
   world_->restore_outbox(0, {});

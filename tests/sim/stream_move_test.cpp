@@ -33,9 +33,8 @@ void purge_sender(ReceiptStore& store) {
   require_value(purge_receipts(store, make_sender_name(0)));
 }
 
-/// Records the moves of `count` other histories, each from `id` on. Returns how many were
-/// abandoned.
-std::size_t record_other_moves(ReceiptStore& store, const MessageId& id, std::size_t count) {
+/// Returns another start of the sender's outbox, whose first pending message is `id`.
+TestConnection make_copy(ReceiptStore& store, const MessageId& id) {
   const RowRange range =
       make_prefix_range(std::string(1, static_cast<char>(RowKind::connection)), 1);
   const StoredRow row =
@@ -43,14 +42,22 @@ std::size_t record_other_moves(ReceiptStore& store, const MessageId& id, std::si
           require_value(store.begin_transaction(TransactionKind::read))->list_rows({&range, 1}))
           .at(0)
           .at(0);
-  ByteReader names(std::as_bytes(std::span(row.key)).subspan(sizeof(RowKind)));
   TestConnection copy;
-  copy.key = {std::string(names.read_string(SIZE_MAX)), std::string(names.read_string(SIZE_MAX)),
-              std::string(names.read_string(SIZE_MAX))};
+  copy.key = decode_connection_key(row.key);
   copy.request.has_durable_outbox = true;
   copy.request.confirmed.insert({0, id.sequence});
+  copy.request.streams = {{id.stream_id, {0, kMaxCounter}}};
+  return copy;
+}
+
+/// Records the moves of `count` histories, each from `id` on, with consecutive fingerprints.
+/// Returns how many were abandoned.
+std::size_t record_other_moves(ReceiptStore& store, const MessageId& id, std::size_t count,
+                               std::uint32_t first_fingerprint = 1) {
+  TestConnection copy = make_copy(store, id);
   std::size_t abandoned_count = 0;
-  for (std::uint32_t fingerprint = 1; fingerprint <= count; ++fingerprint) {
+  for (std::uint32_t index = 0; index < count; ++index) {
+    const std::uint32_t fingerprint = first_fingerprint + index;
     copy.request.streams = {{id.stream_id, {0, kMaxCounter}}};
     copy.request.moves.clear();
     copy.request.owner_token = copy.attach(store).ownership.owner_token;
@@ -148,7 +155,34 @@ TEST_P(StreamMoveTest, MoveIsRecordedAfterARestartOfTheSender) {
   expect_delivered(101, 3);
 }
 
-TEST_P(StreamMoveTest, MoveIsAbandonedIfACopyHasAttachedBeforeItsRecord) {
+TEST_P(StreamMoveTest, MoveIsRecordedAfterTheLateAttachOfADeadStart) {
+  expect_stream(run_until_move());
+  // The discarded messages get their receipts between the comparison and the record.
+  settle_held_messages(original_, [](std::uint64_t /*tag*/) { return true; });
+  run_for(100ms);
+  edit_store(original_,
+             [&](ReceiptStore& store) { make_copy(store, original_.ids[1]).attach(store); });
+  restart_sender();
+  drop_discarded_messages();
+  expect_delivered(101, 3);
+}
+
+TEST_P(StreamMoveTest, MoveIsAbandonedIfACopyHasMovedItsLaterMessages) {
+  expect_stream(run_until_move());
+  const std::uint64_t sequence = sending_->ids[102].sequence;
+  const std::uint32_t fingerprint = get_ledger(*sending_).request_fingerprint(sequence).value();
+  edit_store(original_, [&](ReceiptStore& store) {
+    EXPECT_EQ(record_other_moves(store, original_.ids[12], 1, fingerprint), 0U);
+  });
+  restart_sender();
+  drop_discarded_messages();
+  for (const std::uint64_t tag : {101, 102, 103}) {
+    EXPECT_EQ(sending_->outcomes.at(tag), Outcome::unknown);
+    EXPECT_THAT(receiving_->flags[tag], testing::IsEmpty());
+  }
+}
+
+TEST_P(StreamMoveTest, MoveIsAbandonedIfACopyHasDeliveredBeforeItsRecord) {
   const StreamId stream_id = run_until_move();
   const lab::DiskImage moved_backup = sending_->sender.get_disk().take_snapshot();
   restore_outbox(*sending_, unmoved_backup_);

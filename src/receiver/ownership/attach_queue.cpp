@@ -63,7 +63,8 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
                     .receipts_lost = std::move(result.receipts_lost),
                     .max_handed_tag = result.max_handed_tag,
                     .group_connections = std::move(result.group_connections),
-                    .moves = std::move(result.moves)};
+                    .moves = std::move(result.moves),
+                    .stale_move_index = result.stale_move_index};
   reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,
                                                                    std::move(result.fingerprints));
   if (const auto& succession = record.get_attach_state().succession) {

@@ -297,6 +297,11 @@ bool SenderConnection::verify_attachment(Instant now) {
     detach_from_receiver(now, {ErrorCode::closed,
                                "another history of the outbox conflicts with pending messages; "
                                "the sender attaches again to end them as unknown"});
+  } else if (comparison == RevertDetector::Comparison::stale_move) {
+    revert_detector_.compare_stale_move(now, *attachment_->reply, instance_id_);
+    detach_from_receiver(now, {ErrorCode::closed,
+                               "the receipt store has not recorded the new ids of pending "
+                               "messages; the sender attaches again"});
   } else if (comparison == RevertDetector::Comparison::reverted) {
     instance_id_ = revert_detector_.restart_stream(now, instance_id_);
     detach_from_receiver(now, {ErrorCode::closed,

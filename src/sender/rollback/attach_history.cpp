@@ -295,6 +295,20 @@ void AttachHistory::add_move(Instant now, const StreamMove& move, std::uint64_t 
   store_state(now);
 }
 
+const PendingMove* AttachHistory::find_requested_move(std::size_t index) const {
+  return index < request_.moves.size() ? &request_.moves[index] : nullptr;
+}
+
+void AttachHistory::renew_move(Instant now, const StreamMove& move, const UniqueId& instance_id) {
+  for (PendingMove& pending : state_.moves) {
+    if (pending.move == move) {
+      pending.instance_id = instance_id;
+      pending.attach_number = request_.attach_number;
+    }
+  }
+  store_state(now);
+}
+
 bool AttachHistory::abandon_sequences(const IntervalSet& sequences) {
   for (const Interval& range : sequences) {
     abandoned_sequences_.insert(range);
@@ -356,7 +370,8 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
   request.moves = state_.moves;
   request.abandoned_sequences = abandoned_sequences_ =
       abandoned_sequences_.subtract(request.confirmed);
-  if (has_unstored_report()) {
+  // The store takes a report for proof that the outbox will not lose it.
+  if (has_unstored_report() && check_report_synced()) {
     request.outbox_behind = state_.outbox_behind;
   }
   std::uint64_t omitted_sequence = UINT64_MAX;
@@ -397,7 +412,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   ledger_.set_receiver(now, reply.store_id, reply.max_message_size);
   flag_possible_repeats(now, reply);
   state_.owner_token = reply.owner_token;
-  state_.is_report_stored = state_.outbox_behind.has_value();
+  state_.is_report_stored |= request_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
   state_.own_streams.record_request(request_);
   if (state_.verdicts.first_sequence == kMaxCounter) {

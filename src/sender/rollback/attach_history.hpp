@@ -52,6 +52,10 @@ class AttachHistory {
   /// Each request has it until its messages are completed.
   void add_move(Instant now, const StreamMove& move, std::uint64_t end_sequence,
                 const UniqueId& instance_id);
+  /// Returns an element of the latest request's `moves`, or null.
+  const PendingMove* find_requested_move(std::size_t index) const;
+  /// Stores that a pending move also follows from the latest reply.
+  void renew_move(Instant now, const StreamMove& move, const UniqueId& instance_id);
   /// Has the next requests ask for the verdict `forgotten` for `sequences`. Returns whether the
   /// latest one has already done so.
   bool abandon_sequences(const IntervalSet& sequences);

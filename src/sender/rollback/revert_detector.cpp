@@ -56,6 +56,30 @@ RevertDetector::StreamComparison RevertDetector::compare_stream(
   return comparison;
 }
 
+std::uint64_t RevertDetector::find_shared_end(SequenceRange listed,
+                                              std::span<const FingerprintRange> ranges,
+                                              std::span<const Origin> origins) const {
+  const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
+  std::uint64_t shared_end = 0;
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const auto [begin, end] = ranges[index].sequences;
+    const bool follows_foreign =
+        ranges[index].is_linked && index != 0 && origins[index - 1] == Origin::foreign;
+    if (!follows_foreign && end <= listed.end && begin < std::min(end - 1, next_sequence)) {
+      shared_end = std::max(shared_end, end - 1);
+    }
+  }
+  return shared_end;
+}
+
+bool RevertDetector::is_foreign_move(const StreamMove& move, const IntervalSet& confirmed) {
+  const std::uint32_t own_value = ledger_.request_fingerprint(move.sequence).value_or(0);
+  // The former stream had no message of the moved history there, so none with a proven verdict.
+  return own_value != 0 && move.fingerprint != 0
+             ? own_value != move.fingerprint
+             : confirmed.contains(move.sequence) && !ledger_.is_ambiguous(move.sequence);
+}
+
 std::optional<std::uint64_t> RevertDetector::plan_move(SequenceRange sequences, bool is_allowed,
                                                        IntervalSet& abandoned) const {
   const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
@@ -76,21 +100,16 @@ std::optional<std::uint64_t> RevertDetector::compare_moves(const AttachReply& re
                                                            const IntervalSet& confirmed,
                                                            IntervalSet& abandoned) {
   const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
-  for (const auto& [stream_id, sequence, fingerprint] : reply.moves) {
+  for (const StreamMove& move : reply.moves) {
+    const auto& [stream_id, sequence, fingerprint] = move;
     const SequenceRange listed = ledger_.get_stream_sequences(sequence);
     if (ledger_.get_stream(sequence).stream_id != stream_id ||
-        confirmed.find_absent(sequence) >= std::min(listed.end, next_sequence)) {
-      continue;
-    }
-    const std::uint32_t own_value = ledger_.request_fingerprint(sequence).value_or(0);
-    const bool is_comparable = own_value != 0 && fingerprint != 0;
-    // The former stream had no message of the moved history there, so none with a proven verdict.
-    if (is_comparable ? own_value != fingerprint
-                      : confirmed.contains(sequence) && !ledger_.is_ambiguous(sequence)) {
+        confirmed.find_absent(sequence) >= std::min(listed.end, next_sequence) ||
+        is_foreign_move(move, confirmed)) {
       continue;
     }
     const bool is_repeatable =
-        is_comparable &&
+        fingerprint != 0 && ledger_.request_fingerprint(sequence) == fingerprint &&
         compare_stream(listed, reply.fingerprints, origins, confirmed).own_end <= sequence;
     if (const auto first_sequence = plan_move({sequence, listed.end}, is_repeatable, abandoned)) {
       return first_sequence;
@@ -105,19 +124,10 @@ std::optional<std::uint64_t> RevertDetector::find_diverged_sequence(
   if (std::ranges::find(origins, Origin::foreign) == origins.end()) {
     return std::nullopt;
   }
-  const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
   for (const auto& [stream_id, listed] : ledger_.list_streams()) {
     // Unordered messages of two histories can reach one stream. This sender's keep their ids.
     auto [foreign_sequence, own_end] = compare_stream(listed, ranges, origins, confirmed);
-    // The first foreign range of each run may begin with this sender's messages.
-    for (std::size_t index = 0; index < ranges.size(); ++index) {
-      const auto [begin, end] = ranges[index].sequences;
-      const bool follows_foreign =
-          ranges[index].is_linked && index != 0 && origins[index - 1] == Origin::foreign;
-      if (!follows_foreign && end <= listed.end && begin < std::min(end - 1, next_sequence)) {
-        own_end = std::max(own_end, end - 1);
-      }
-    }
+    own_end = std::max(own_end, find_shared_end(listed, ranges, origins));
     if (const std::uint64_t sequence = std::max(foreign_sequence, own_end); sequence < listed.end) {
       if (const auto first_sequence = plan_move({sequence, listed.end}, true, abandoned)) {
         return first_sequence;
@@ -170,6 +180,9 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   if (!request_fingerprints(reply)) {
     return Comparison::pending;
   }
+  if (reply.stale_move_index) {
+    return Comparison::stale_move;
+  }
   const std::vector<FingerprintRange>& ranges = reply.fingerprints;
   const IntervalSet confirmed = ledger_.get_confirmed_sequences();
   const std::vector<Origin> origins = classify_ranges(ranges, confirmed);
@@ -216,6 +229,29 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   }
   history_.add_ambiguous_sequences(now, ambiguous);
   return Comparison::consistent;
+}
+
+void RevertDetector::compare_stale_move(Instant now, const AttachReply& reply,
+                                        const UniqueId& instance_id) {
+  if (const PendingMove* pending = history_.find_requested_move(*reply.stale_move_index)) {
+    const IntervalSet confirmed = ledger_.get_confirmed_sequences();
+    const std::vector<Origin> origins = classify_ranges(reply.fingerprints, confirmed);
+    const SequenceRange compared{0, pending->end_sequence};
+    const std::uint64_t own_end =
+        std::max(compare_stream(compared, reply.fingerprints, origins, confirmed).own_end,
+                 find_shared_end(compared, reply.fingerprints, origins));
+    const auto is_foreign = [&](const StreamMove& move) {
+      return is_foreign_move(move, confirmed);
+    };
+    if (own_end <= pending->move.sequence && std::ranges::all_of(reply.moves, is_foreign)) {
+      history_.renew_move(now, pending->move, instance_id);
+    } else {
+      IntervalSet moved;
+      moved.insert({pending->move.sequence, pending->end_sequence});
+      history_.abandon_sequences(moved);
+    }
+  }
+  ledger_.clear_requested_fingerprints();
 }
 
 void RevertDetector::flag_untransmitted_messages(SequenceRange sequences) {

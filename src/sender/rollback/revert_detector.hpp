@@ -24,6 +24,8 @@ class RevertDetector {
     consistent,
     /// A further attach must abandon messages that are not safe to transmit.
     needs_attach,
+    /// The store has not recorded a move, and a further attach must repeat it.
+    stale_move,
     reverted
   };
 
@@ -42,6 +44,9 @@ class RevertDetector {
   /// Follows the result `reverted`. Moves the messages that differ to a new stream, and returns the
   /// successor of `instance_id`.
   UniqueId restart_stream(Instant now, const UniqueId& instance_id);
+  /// Follows the result `stale_move`. Renews that move if its former stream still has none of its
+  /// messages, and otherwise abandons them.
+  void compare_stale_move(Instant now, const AttachReply& reply, const UniqueId& instance_id);
 
  private:
   /// Whose messages a FingerprintRange has.
@@ -63,6 +68,12 @@ class RevertDetector {
   StreamComparison compare_stream(SequenceRange listed, std::span<const FingerprintRange> ranges,
                                   std::span<const Origin> origins,
                                   const IntervalSet& confirmed) const;
+  /// Returns one past the last message of `listed` that may be this sender's although its range is
+  /// foreign: the first foreign range of each run may begin with such messages.
+  std::uint64_t find_shared_end(SequenceRange listed, std::span<const FingerprintRange> ranges,
+                                std::span<const Origin> origins) const;
+  /// Returns whether the first message of `move` is provably not this sender's.
+  bool is_foreign_move(const StreamMove& move, const IntervalSet& confirmed);
   /// `sequences` are the rest of a stream, and must not be transmitted in it. Returns the first
   /// sequence of a new stream, or else adds them to `abandoned`.
   std::optional<std::uint64_t> plan_move(SequenceRange sequences, bool is_allowed,

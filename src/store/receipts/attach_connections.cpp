@@ -6,6 +6,7 @@
 #include <set>
 
 #include "store/receipts/fingerprint_pages.hpp"
+#include "store/receipts/group_connections.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "store/receipts/legacy_receipts.hpp"
 #include "store/receipts/open_streams.hpp"
@@ -46,16 +47,17 @@ struct AttachRows {
   CachedRow* horizon;
   /// At the start of a named outbox in memory, the rows of all its connections.
   std::vector<CachedRow*> outbox_connections;
-  /// See AttachReply::group_connections.
-  std::vector<std::string> group_connections;
+  GroupConnections group;
   bool has_damaged_index = false;
   std::vector<CachedStream> listed_streams;
   /// The latest streams that the request does not list.
   std::vector<CachedStream> other_streams;
   /// For each move of the request, its former stream.
   std::vector<CachedStream> former_streams;
+  /// For each of those, its fingerprints with the trimmed runs of the moved sequences.
+  std::vector<FingerprintChain> former_fingerprints;
   std::vector<FormerConnection> former_connections;
-  /// Null unless the request has increasing tags.
+  /// Null unless the request has increasing tags, and compares other outboxes.
   CachedRow* tags = nullptr;
   OpenStreams* open_streams = nullptr;
   /// Null unless the store keeps trimmed verdicts.
@@ -156,6 +158,18 @@ Status request_pages(ReceiptTransaction& transaction, const AttachRequest& reque
     rows.fingerprints.push_back(std::move(*fingerprints));
     run_count -= std::min(run_count, verdicts->verdicts.runs.size());
     rows.trimmed_verdicts.push_back(std::move(*verdicts));
+  }
+  for (std::size_t index = 0; index < rows.former_streams.size(); ++index) {
+    const CachedStream& stream = rows.former_streams[index];
+    Result<FingerprintChain> fingerprints = FingerprintChain();
+    if (const StreamRow* row = stream.find_row()) {
+      fingerprints = read_fingerprint_pages(transaction, stream.id, row->fingerprints,
+                                            request.moves[index].move.sequence);
+    }
+    if (!fingerprints) {
+      return fingerprints.error();
+    }
+    rows.former_fingerprints.push_back(std::move(*fingerprints));
   }
   return {};
 }
@@ -415,9 +429,10 @@ bool has_move(const CachedStream& former_stream, const PendingMove& pending) {
 }
 
 /// Adds the request's moves to the rows of their former streams. `row` still has the previous
-/// attach. Returns the sequences that a copy of the outbox may deliver under other ids.
+/// attach. Sets `result.stale_move_index`, and returns the sequences that a copy of the outbox may
+/// deliver under other ids.
 IntervalSet record_moves(const AttachOperation& operation, const AttachRows& rows,
-                         const ConnectionRow& row) {
+                         const ConnectionRow& row, AttachResult& result) {
   const AttachRequest& request = operation.request;
   const ConnectionRow* previous = &row;
   for (const FormerConnection& former : rows.former_connections) {
@@ -447,8 +462,12 @@ IntervalSet record_moves(const AttachOperation& operation, const AttachRows& row
       auto& stream_row = stream.cached->change_content<StreamRow>();
       stream_row.sender_name = operation.key.sender_name;
       stream_row.moves.push_back({move.sequence, move.fingerprint, instance_id, attach_number});
-    } else {
-      abandoned.insert({move.sequence, end_sequence});
+    } else if (const SequenceRange moved{move.sequence, end_sequence};
+               is_full || stream.cached->is_damaged || abandoned.find_first(moved) ||
+               request.confirmed.find_first(moved)) {
+      abandoned.insert(moved);
+    } else if (!result.stale_move_index) {
+      result.stale_move_index = index;
     }
   }
   return abandoned;
@@ -472,18 +491,32 @@ bool record_owner_kind(const AttachOperation& operation, const AttachRows& rows)
   return had_nontransactional_owner;
 }
 
-/// Returns `AttachReply::moves`. Requires that every listed stream has a row.
-std::vector<StreamMove> list_moves(const AttachRequest& request, const AttachRows& rows) {
-  std::vector<StreamMove> moves;
-  for (std::size_t index = 0; index < request.streams.size(); ++index) {
-    const auto& [stream_id, listed] = request.streams[index];
-    for (const RecordedMove& move : rows.listed_streams[index].find_row()->moves) {
-      if (request.confirmed.find_absent(move.sequence) < listed.end) {
-        moves.push_back({stream_id, move.sequence, move.fingerprint});
-      }
+/// Adds the fingerprints and the moves of the unconfirmed sequences of `range` to `result`.
+void describe_stream(const AttachRequest& request, const StreamRange& range, const StreamRow& row,
+                     const FingerprintChain& fingerprints, AttachResult& result) {
+  fingerprints.append_ranges(range.sequences, request.confirmed, row.receipts.list_settled(),
+                             result.fingerprints);
+  for (const RecordedMove& move : row.moves) {
+    if (request.confirmed.find_absent(move.sequence) < range.sequences.end) {
+      result.moves.push_back({range.stream_id, move.sequence, move.fingerprint});
     }
   }
-  return moves;
+}
+
+/// Fills `result.fingerprints` and `result.moves`. Requires that every listed stream has a row.
+void describe_streams(const AttachRequest& request, const AttachRows& rows, AttachResult& result) {
+  if (const std::optional<std::size_t> index = result.stale_move_index) {
+    const CachedStream& stream = rows.former_streams[*index];
+    if (const StreamRow* row = stream.find_row()) {
+      describe_stream(request, {stream.id, {0, request.moves[*index].end_sequence}}, *row,
+                      rows.former_fingerprints[*index], result);
+    }
+    return;
+  }
+  for (std::size_t index = 0; index < request.streams.size(); ++index) {
+    describe_stream(request, request.streams[index], *rows.listed_streams[index].find_row(),
+                    rows.fingerprints[index], result);
+  }
 }
 
 /// Whether the attach is a start of a named outbox in memory, whose earlier starts may still own
@@ -493,40 +526,45 @@ bool needs_start_fence(const AttachOperation& operation) {
          !operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
 }
 
-/// Takes one row of a connection of the outbox of `operation`.
-void add_outbox_connection(const AttachOperation& operation, const StoredRow& stored,
-                           AttachRows& rows) {
-  if (needs_start_fence(operation)) {
-    rows.outbox_connections.push_back(&rows.cache->request_locked_row(stored.key));
+/// Requests `AttachRows::outbox_connections`. Call it before the transaction locks any row, so that
+/// all locks are taken in the order of their keys.
+Status request_outbox_connections(ReceiptTransaction& transaction,
+                                  std::span<const AttachOperation> operations,
+                                  std::span<AttachRows> rows) {
+  std::vector<RowRange> ranges;
+  std::vector<AttachRows*> readers;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const AttachRequest& request = operations[index].request;
+    if (request.is_first_attach && !request.is_diagnostic && needs_start_fence(operations[index])) {
+      ranges.push_back(make_prefix_range(make_outbox_prefix(operations[index].key), INT32_MAX));
+      readers.push_back(&rows[index]);
+    }
   }
-  const std::string& group_name = operation.request.group_name;
-  const std::string name = get_key_connection_name(stored.key);
-  if (const std::optional<RowContent> content = decode_row(stored.key, stored);
-      content && !group_name.empty() &&
-      std::get<ConnectionRow>(*content).group_name.value_or(group_name) == group_name &&
-      rows.group_connections.size() < kMaxGroupConnectionCount &&
-      std::ranges::count(rows.group_connections, name) == 0) {
-    rows.group_connections.push_back(name);
+  const auto stored = list_ranges(transaction, ranges);
+  if (!stored) {
+    return stored.error();
   }
+  for (std::size_t index = 0; index < readers.size(); ++index) {
+    AttachRows& reader = *readers[index];
+    for (const StoredRow& row : (*stored)[index]) {
+      reader.outbox_connections.push_back(&reader.cache->request_locked_row(row.key));
+    }
+  }
+  return {};
 }
 
-/// Requests `AttachRows::outbox_connections`, and fills `AttachRows::group_connections`. Call it
-/// before the transaction locks any row, so that all locks are taken in the order of their keys.
-Status list_outbox_connections(ReceiptTransaction& transaction,
-                               std::span<const AttachOperation> operations,
-                               std::span<AttachRows> rows) {
+/// Fills `AttachRows::group`. Requires that the connections' rows are loaded.
+Status load_group_connections(ReceiptTransaction& transaction,
+                              std::span<const AttachOperation> operations,
+                              std::span<AttachRows> rows) {
+  const auto find_row = [&](std::size_t index) {
+    return rows[index].connection->find_content<ConnectionRow>();
+  };
   std::vector<RowRange> ranges;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < operations.size(); ++index) {
-    const AttachRequest& request = operations[index].request;
-    if (request.is_first_attach && !request.is_diagnostic &&
-        (needs_start_fence(operations[index]) || !request.group_name.empty())) {
-      // A new outbox without a name may be the successor of any other.
-      const ConnectionKey& key = operations[index].key;
-      const bool is_new_unnamed =
-          key.outbox_name.starts_with(kUnnamedOutboxPrefix) && !request.owner_token;
-      ranges.push_back(make_prefix_range(
-          is_new_unnamed ? make_unnamed_prefix(key) : make_outbox_prefix(key), INT32_MAX));
+    if (std::optional<RowRange> range = make_group_range(operations[index], find_row(index))) {
+      ranges.push_back(std::move(*range));
       indexes.push_back(index);
     }
   }
@@ -535,8 +573,11 @@ Status list_outbox_connections(ReceiptTransaction& transaction,
     return stored.error();
   }
   for (std::size_t position = 0; position < indexes.size(); ++position) {
-    for (const StoredRow& row : (*stored)[position]) {
-      add_outbox_connection(operations[indexes[position]], row, rows[indexes[position]]);
+    const std::size_t index = indexes[position];
+    rows[index].group =
+        find_group_connections(operations[index], find_row(index), (*stored)[position]);
+    if (rows[index].group.ignores_other_outboxes) {
+      rows[index].tags = nullptr;
     }
   }
   return {};
@@ -778,6 +819,9 @@ std::vector<StreamRange> compare_streams(const AttachOperation& operation, const
 
 /// Oldest first.
 std::vector<StreamPosition> list_positions(const ConnectionKey& key, const AttachRows& rows) {
+  const auto has_same_outbox_name = [&](const StreamRow& row) {
+    return row.outbox_name.empty() || row.outbox_name == key.outbox_name;
+  };
   std::vector<CachedStream> streams = rows.other_streams;
   std::ranges::stable_sort(streams, std::greater(), &CachedStream::get_index);
   streams.resize(std::min(streams.size(), kLatestStreamCount));
@@ -788,15 +832,15 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   std::vector<StreamPosition> positions;
   for (const CachedStream& stream : streams) {
     if (const StreamRow* row = stream.find_row();
-        row != nullptr && row->receipts.settled_end != 0) {
-      positions.push_back(
-          {.index = row->get_position_index(),
-           .has_same_outbox_name = row->outbox_name.empty() || row->outbox_name == key.outbox_name,
-           .settled_end = row->receipts.settled_end,
-           .max_tag = row->receipts.max_tag,
-           .tags = row->receipts.get_tags(stream.id),
-           .is_migrated = row->outbox_name.empty(),
-           .further_tags = row->receipts.get_further_tags()});
+        row != nullptr && row->receipts.settled_end != 0 &&
+        (has_same_outbox_name(*row) || !rows.group.ignores_other_outboxes)) {
+      positions.push_back({.index = row->get_position_index(),
+                           .has_same_outbox_name = has_same_outbox_name(*row),
+                           .settled_end = row->receipts.settled_end,
+                           .max_tag = row->receipts.max_tag,
+                           .tags = row->receipts.get_tags(stream.id),
+                           .is_migrated = row->outbox_name.empty(),
+                           .further_tags = row->receipts.get_further_tags()});
     }
   }
   // A report has only the latest streams, and the tags of all would not fit in a reply.
@@ -851,12 +895,15 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.fenced_key = rows.open_streams->close_stream(operation, *rows.tags);
   }
   auto& row = rows.connection->change_content<ConnectionRow>();
+  row.has_reported_behind = has_reported_behind(request, stored);
+  if (stored == nullptr) {
+    row.creation_index = rows.group.creation_index;
+  }
   result.unlisted_tag = update_unlisted_message(operation, row);
-  const IntervalSet abandoned = record_moves(operation, rows, row);
+  const IntervalSet abandoned = record_moves(operation, rows, row, result);
   take_ownership(operation, incarnation, row, result);
   fence_earlier_starts(operation, rows);
   register_streams(operation, rows, is_returning, index_changes);
-  result.moves = list_moves(request, rows);
   result.had_nontransactional_owner = record_owner_kind(operation, rows);
   update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
                  *rows.reports, result);
@@ -873,16 +920,12 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     rows.open_streams->open_stream(operation, *rows.tags);
     result.tags = std::get<TagRow>(rows.tags->content);
   }
-  result.group_connections = rows.group_connections;
+  result.group_connections = rows.group.names;
   result.has_damaged_stream = has_damaged_unlisted_stream(rows);
   if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
     result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
   }
-  for (std::size_t index = 0; index < request.streams.size(); ++index) {
-    const StreamRow& stream = *rows.listed_streams[index].find_row();
-    rows.fingerprints[index].append_ranges(request.streams[index].sequences, request.confirmed,
-                                           stream.receipts.list_settled(), result.fingerprints);
-  }
+  describe_streams(request, rows, result);
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);
   }
@@ -925,8 +968,9 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           }
           rows.back().page_cache = store.is_durable() ? &cache : nullptr;
         }
-        Status loaded = list_outbox_connections(transaction, operations, rows);
+        Status loaded = request_outbox_connections(transaction, operations, rows);
         loaded = loaded ? cache.load_rows() : loaded;
+        loaded = loaded ? load_group_connections(transaction, operations, rows) : loaded;
         loaded = loaded ? open_streams.load_rows(transaction, operations) : loaded;
         loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
         const Result<std::uint64_t> lineage = loaded ? transaction.read_lineage() : loaded.error();

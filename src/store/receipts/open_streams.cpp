@@ -64,7 +64,8 @@ Status OpenStreams::find_other_owners(ReceiptTransaction& transaction,
     const ConnectionKey& key = operations[index]->key;
     const std::string own_key = make_row_key(RowKind::connection, key);
     for (const StoredRow& stored : (*listed)[index]) {
-      if (stored.key == own_key || get_key_connection_name(stored.key) != key.connection_name) {
+      if (stored.key == own_key ||
+          decode_connection_key(stored.key).connection_name != key.connection_name) {
         continue;
       }
       // A damaged row grants no claim.

@@ -60,7 +60,8 @@ void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
         row.outbox_behind_id, row.unlisted_message);
-  visit.visit_trailing(row.group_name, row.checked_out_streams);
+  visit.visit_trailing(row.group_name, row.checked_out_streams, row.creation_index,
+                       row.has_reported_behind);
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);
@@ -443,11 +444,11 @@ StreamId get_key_stream_id(std::string_view key) {
       .read_fixed<StreamId>();
 }
 
-std::string get_key_connection_name(std::string_view key) {
+ConnectionKey decode_connection_key(std::string_view key) {
   ByteReader input(std::as_bytes(std::span(key)).subspan(sizeof(RowKind)));
   ConnectionKey names;
-  RowDecoder{input}(names.sender_name, names.outbox_name, names.connection_name);
-  return names.connection_name;
+  RowDecoder{input}(names);
+  return names;
 }
 
 std::uint64_t get_key_end_sequence(std::string_view key) {

@@ -58,6 +58,10 @@ struct ConnectionRow {
   std::optional<std::string> group_name;
   /// Includes all of its streams that have a Checkout. Ascending.
   std::vector<StreamId> checked_out_streams;
+  /// Orders the rows of one group among the unnamed outboxes of a sender. 0 in release 0.2.0.
+  std::uint64_t creation_index = 0;
+  /// Whether the outbox has synced an `outbox_behind` that an attach of this row has caused.
+  bool has_reported_behind = false;
 };
 
 struct StoredReply {
@@ -239,7 +243,7 @@ std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
 /// Takes the key of a stream row or an index row. That of a log row gives the log's id.
 StreamId get_key_stream_id(std::string_view key);
 /// Takes the key of a connection row.
-std::string get_key_connection_name(std::string_view key);
+ConnectionKey decode_connection_key(std::string_view key);
 /// Takes the key of a verdict page.
 std::uint64_t get_key_end_sequence(std::string_view key);
 RowRange make_prefix_range(const std::string& prefix, std::size_t max_count);

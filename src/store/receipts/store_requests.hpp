@@ -58,6 +58,7 @@ struct AttachResult {
   /// As in AttachReply.
   std::vector<FingerprintRange> fingerprints;
   std::vector<StreamMove> moves;
+  std::optional<std::size_t> stale_move_index;
   /// See AttachReply::max_handed_tag.
   std::optional<std::uint64_t> max_handed_tag;
   /// The tag row after the attach. Empty without increasing tags.

@@ -1,0 +1,106 @@
+#include "store/receipts/group_connections.hpp"
+
+#include <algorithm>
+#include <set>
+
+namespace pullwire {
+namespace {
+
+/// A connection that may belong to the group.
+struct GroupRow {
+  ConnectionKey key;
+  /// False for a row of release 0.2.0, and for one that only a report-only connection has attached.
+  bool is_member = false;
+  std::uint64_t creation_index = 0;
+};
+
+std::vector<GroupRow> decode_group_rows(const std::string& group_name,
+                                        std::span<const StoredRow> rows) {
+  std::vector<GroupRow> group_rows;
+  for (const StoredRow& stored : rows) {
+    const RowContent content = decode_row(stored.key, stored).value_or(RowContent());
+    if (const auto* row = std::get_if<ConnectionRow>(&content);
+        row != nullptr && row->group_name.value_or(group_name) == group_name) {
+      group_rows.push_back(
+          {decode_connection_key(stored.key), row->group_name.has_value(), row->creation_index});
+    }
+  }
+  return group_rows;
+}
+
+/// Returns the name of the outbox of `operation`, and of those that have a common member with it.
+std::set<std::string> list_related_outboxes(const AttachOperation& operation,
+                                            std::span<const GroupRow> rows) {
+  std::set<std::string> member_names;
+  if (!operation.request.is_group_assumed) {
+    member_names.insert(operation.key.connection_name);
+  }
+  for (const GroupRow& row : rows) {
+    if (row.is_member && row.key.outbox_name == operation.key.outbox_name) {
+      member_names.insert(row.key.connection_name);
+    }
+  }
+  std::set<std::string> outbox_names{operation.key.outbox_name};
+  for (const GroupRow& row : rows) {
+    if (row.is_member && member_names.contains(row.key.connection_name)) {
+      outbox_names.insert(row.key.outbox_name);
+    }
+  }
+  return outbox_names;
+}
+
+}  // namespace
+
+std::optional<RowRange> make_group_range(const AttachOperation& operation,
+                                         const ConnectionRow* stored) {
+  const AttachRequest& request = operation.request;
+  const bool is_unnamed = operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+  const bool needs_rows =
+      request.is_first_attach || (is_unnamed && (stored == nullptr || request.is_group_assumed));
+  if (!needs_rows || request.is_diagnostic || request.group_name.empty()) {
+    return std::nullopt;
+  }
+  return make_prefix_range(
+      is_unnamed ? make_unnamed_prefix(operation.key) : make_outbox_prefix(operation.key),
+      INT32_MAX);
+}
+
+GroupConnections find_group_connections(const AttachOperation& operation,
+                                        const ConnectionRow* stored,
+                                        std::span<const StoredRow> rows) {
+  const AttachRequest& request = operation.request;
+  const std::vector<GroupRow> group_rows = decode_group_rows(request.group_name, rows);
+  const std::set<std::string> related_outboxes = list_related_outboxes(operation, group_rows);
+  GroupConnections result{
+      .creation_index = 1,
+      .ignores_other_outboxes = request.is_group_assumed && has_reported_behind(request, stored)};
+  std::uint64_t first_own_index = UINT64_MAX;
+  for (const GroupRow& row : group_rows) {
+    result.creation_index = std::max(result.creation_index, row.creation_index + 1);
+    if (row.key.outbox_name == operation.key.outbox_name) {
+      first_own_index = std::min(first_own_index, row.creation_index);
+    }
+  }
+  result.ignores_other_outboxes &= operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+  for (const auto& [key, is_member, creation_index] : group_rows) {
+    const bool is_related = related_outboxes.contains(key.outbox_name);
+    if (is_related && is_member && key.connection_name == operation.key.connection_name) {
+      result.ignores_other_outboxes = false;
+    }
+    if (request.is_first_attach && (is_related || creation_index < first_own_index) &&
+        result.names.size() < kMaxGroupConnectionCount &&
+        std::ranges::count(result.names, key.connection_name) == 0) {
+      result.names.push_back(key.connection_name);
+    }
+  }
+  return result;
+}
+
+bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored) {
+  // The token shows that the report follows from a reply of this history of the store.
+  return stored != nullptr &&
+         (stored->has_reported_behind ||
+          (request.outbox_behind && request.owner_token == stored->ownership.owner_token));
+}
+
+}  // namespace pullwire

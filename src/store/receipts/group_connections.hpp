@@ -1,0 +1,32 @@
+// Which connections of a sender the outbox of a group must compare. See journal/removed-members.md.
+#pragma once
+
+#include "store/receipts/row_cache.hpp"
+#include "store/receipts/store_requests.hpp"
+
+namespace pullwire {
+
+/// An outbox compares its own connections. An unnamed outbox also compares those of another unnamed
+/// one, which may be its lost past: at every start if the two have a common member, and otherwise
+/// only the connections that the store had before its own, until it has reported them.
+struct GroupConnections {
+  /// See AttachReply::group_connections.
+  std::vector<std::string> names;
+  /// `ConnectionRow::creation_index` for a row that the attach creates.
+  std::uint64_t creation_index = 0;
+  /// Whether the attach ignores the streams and tags of other outboxes.
+  bool ignores_other_outboxes = false;
+};
+
+/// Returns the rows for `find_group_connections`, or nothing if the attach needs none. `stored` is
+/// the row of its connection, or null.
+std::optional<RowRange> make_group_range(const AttachOperation& operation,
+                                         const ConnectionRow* stored);
+GroupConnections find_group_connections(const AttachOperation& operation,
+                                        const ConnectionRow* stored,
+                                        std::span<const StoredRow> rows);
+
+/// Returns `ConnectionRow::has_reported_behind` after the attach of `request`.
+bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored);
+
+}  // namespace pullwire
