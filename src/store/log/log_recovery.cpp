@@ -91,8 +91,10 @@ class LogReader {
       return report_damage(
           result_.active_index,
           fmt::format(
-              "is cut short at offset {}, before the seal of its checkpoint (if a full disk "
-              "is the cause, extend the file with zeros to {} bytes)",
+              "is cut short at offset {}, before the seal of its checkpoint (only if the disk "
+              "was full when this file was written, extend it with zeros to {} bytes; a file that "
+              "was cut or incompletely copied then opens without a report, and loses every message "
+              "and outcome that was stored after that checkpoint, so restore such a file instead)",
               file_sizes_[result_.active_index], kFormat2FileSize));
     }
     result_.is_sealed = durable >= LogPosition(result_.last_header.generation,
