@@ -372,7 +372,8 @@ bool FaultInjector::change_addresses() {
   const Address ipv4 = make_receiver_address(receiver_, false);
   const Address ipv6 = make_receiver_address(receiver_, true);
   host.access_core().set_addresses(
-      get_aggregator(), receiver_ / world_.get_config().scenario.aggregators.count,
+      host.get_config().connections[get_aggregator()].receivers.at(
+          receiver_ / world_.get_config().scenario.aggregators.count),
       random_.draw_choice<std::vector<Address>>({{ipv4}, {ipv6}, {ipv4, ipv6}}));
   return true;
 }

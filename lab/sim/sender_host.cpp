@@ -106,7 +106,7 @@ Status SenderHost::add_uplinks_and_connections() {
     }
     group.members.resize(instance_->member_count);
     const auto layout = instance_->core.add_group(read_clock(), group);
-    instance_->connection_count = layout ? layout->connections.size() : 0;
+    instance_->connection_count = layout ? layout->connection_names.size() : 0;
     return layout ? Status() : layout.error();
   }
   for (const ConnectionConfig& connection : config_.connections) {

@@ -4,9 +4,14 @@
 
 namespace pullwire {
 
-void PollSchedule::set_counts(std::size_t connection_count, std::size_t endpoint_count) {
-  connections_.resize(connection_count);
-  endpoints_.resize(endpoint_count);
+void PollSchedule::add_connection() {
+  connections_.emplace_back();
+  request_full_poll();
+}
+
+void PollSchedule::set_endpoint_count(std::size_t count) {
+  std::ranges::fill(connections_, Connection{{.deadline = Instant::min()}});
+  endpoints_.assign(count, {.deadline = Instant::min()});
   request_full_poll();
 }
 

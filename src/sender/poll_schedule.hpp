@@ -15,8 +15,9 @@ class PollSchedule {
   /// Each call from this long after a full poll on starts another. It needs no timer.
   static constexpr Duration kFullPollInterval = 100ms;
 
-  /// Call it after adding connections or endpoints.
-  void set_counts(std::size_t connection_count, std::size_t endpoint_count);
+  void add_connection();
+  /// Call it after adding or removing endpoints, which may change the indexes of the others.
+  void set_endpoint_count(std::size_t count);
 
   /// These record an input.
   void mark_connection(std::size_t index) { connections_[index].is_marked = true; }

@@ -65,23 +65,45 @@ struct ResolvedReceiver {
   bool operator==(const ResolvedReceiver&) const = default;
 };
 
+/// Turns the address texts of receivers into addresses. No method blocks or calls the core.
+class AddressResolver {
+ public:
+  /// Checks the syntax. The result has the numeric addresses only.
+  virtual Result<ResolvedReceiver> parse_receiver(const ReceiverAddress& receiver) const = 0;
+  /// Starts a lookup of its host names, which ends in `SenderCore::set_addresses`.
+  virtual void request_addresses(const ResolvedReceiver& receiver) = 0;
+  /// Ends its lookups.
+  virtual void forget_receiver(const ResolvedReceiver& receiver) = 0;
+
+ protected:
+  ~AddressResolver() = default;
+};
+
 inline constexpr std::size_t kMaxStandbyCount = 8;
+inline constexpr std::uint32_t kMaxLaneCount = 32;
 
 struct ConnectionConfig {
-  /// The primary, whose name is the connection's, then the standbys.
+  const std::string& get_name() const { return name.empty() ? receivers.at(0).name : name; }
+
+  /// The primary, then the standbys.
   std::vector<ResolvedReceiver> receivers;
   std::uint64_t send_buffer = 16_MiB;
   /// See ConnectOptions::diagnostic.
   bool is_diagnostic = false;
-  /// False for a group's removed member, which only gives the connection its name.
-  bool has_primary = true;
+  /// True for a connection that its group no longer has, such as that of a removed member. It takes
+  /// no new messages, and in a group without lanes it stays at any receiver that works.
+  bool is_removed = false;
+  /// Empty means the name of the primary.
+  std::string name;
 };
 
 struct GroupConfig {
   std::string name;
-  /// Not empty.
+  /// Not empty. With lanes they are the seeds.
   std::vector<ResolvedReceiver> members;
   std::uint64_t send_buffer = 16_MiB;
+  /// See GroupOptions::lane_count.
+  std::uint32_t lane_count = 0;
 };
 
 struct SendProgress {

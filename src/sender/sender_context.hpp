@@ -68,6 +68,8 @@ struct SenderContext {
   OutboxSpace outbox_space;
   StorageHealth storage_health;
   AuditSink* audit = nullptr;
+  /// Null if all addresses are numeric and no group has lanes.
+  AddressResolver* resolver = nullptr;
   bool is_closed = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.
   bool is_diagnostic = false;

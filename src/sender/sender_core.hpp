@@ -10,22 +10,18 @@
 namespace pullwire {
 
 class ConnectionGroup;
+class EndpointTable;
+class LaneSet;
 class ReceiverEndpoint;
 class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
 
 struct GroupLayout {
-  struct Entry {
-    std::string name;
-    /// The index in `members` of each of its receivers. A removed member has none.
-    std::vector<std::optional<std::size_t>> member_indexes;
-  };
-
   std::uint32_t group_index = 0;
   /// The connections have consecutive indexes.
   std::uint32_t first_connection_index = 0;
-  std::vector<Entry> connections;
+  std::vector<std::string> connection_names;
   /// See Group::get_last_stored_tag.
   std::optional<std::uint64_t> last_stored_tag;
 };
@@ -34,7 +30,9 @@ struct GroupLayout {
 /// completions, events and outbox requests.
 class SenderCore {
  public:
-  SenderCore(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes);
+  /// Host names and lanes need a `resolver`.
+  SenderCore(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes,
+             AddressResolver* resolver = nullptr);
   ~SenderCore();
 
   /// Returns the uplink's `Route::socket_index`, which is below kMaxPathCount and is reused
@@ -44,16 +42,14 @@ class SenderCore {
 
   /// Returns the connection's index.
   Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
-  /// Adds a connection for each member, and for each removed one that the outbox has messages or
-  /// outcomes for. The other removed members get report-only connections. After an error it has
-  /// added none.
+  /// Adds a connection for each lane or member, and for each removed member that the outbox has
+  /// messages or outcomes for. The other removed members get report-only connections. After an
+  /// error it has added none.
   Result<GroupLayout> add_group(Instant now, const GroupConfig& config);
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
-  void set_addresses(std::uint32_t connection_index, std::size_t receiver_index,
-                     const std::vector<Address>& addresses);
-  /// Returns, once, the index of each connection at whose primary an attach has failed. While the
-  /// connection is at a standby, no event reports that.
-  std::vector<std::uint32_t> take_primary_failures();
+  /// These two take the result of `AddressResolver::request_addresses`.
+  void set_addresses(const ResolvedReceiver& receiver, const std::vector<Address>& addresses);
+  void report_lookup_failure(const ResolvedReceiver& receiver, const Error& error);
   /// Ends each session for which `verify` fails; its connections start a new handshake.
   void verify_peers(Instant now, const std::function<Status(const PeerIdentity&)>& verify);
 
@@ -115,6 +111,7 @@ class SenderCore {
 
   void remove_drained_group_records(Instant now);
   Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
+  Status check_new_group(const GroupConfig& config) const;
   SenderConnection& open_connection(Instant now, const ConnectionConfig& config);
   std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
                                                     const ConnectionConfig& config,
@@ -128,14 +125,14 @@ class SenderCore {
   bool open_stored_connections(Instant now, ConnectionGroup& group);
   /// Calls `visit` with each connection, also with the report-only ones.
   void visit_connections(const auto& visit);
-  ReceiverEndpoint& find_or_create_endpoint(const ResolvedReceiver& receiver);
-  std::size_t find_endpoint_index(const ReceiverEndpoint& endpoint) const;
+  void remove_unused_endpoints();
   /// Returns whether `endpoint` has had a change that any connection may depend on.
   bool take_endpoint_change(ReceiverEndpoint& endpoint);
   /// Visits the connections that are due, and the groups. Returns when those that the PollSchedule
   /// lacks next need a call.
   Instant update_connections(Instant now);
-  /// Returns when it should next be called.
+  /// These return when they should next be called.
+  Instant update_lanes(Instant now, LaneSet& lanes, bool is_full_poll);
   Instant update_groups(Instant now, bool is_full_poll);
 
   std::unique_ptr<SenderContext> context_;
@@ -144,15 +141,13 @@ class SenderCore {
   /// The report-only connections whose names the application has connected since.
   std::vector<std::unique_ptr<SenderConnection>> closed_connections_;
   /// Their sessions refer to the connections' queues, so they are destroyed first.
-  std::vector<std::unique_ptr<ReceiverEndpoint>> endpoints_;
+  std::unique_ptr<EndpointTable> endpoints_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;
   std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
   /// Whether `update_connections` has left a connection that is not steady.
   bool has_unsteady_connection_ = false;
-  /// Whether an endpoint has changed since `take_primary_failures`.
-  bool may_have_primary_failures_ = false;
   /// Whether `take_events` has returned a rollback report since the next two steps last ran.
   bool has_unseen_reports_ = false;
   bool has_unacknowledged_reports_ = false;

@@ -16,22 +16,21 @@ class NameResolverTest : public testing::Test {
     return NameResolver(
         [this](const NameResolver::Resolution& resolution) {
           const std::lock_guard lock(mutex_);
-          addresses_[{resolution.connection_index, resolution.receiver_index}] =
-              resolution.addresses;
+          addresses_[resolution.receiver.name] = resolution.addresses;
         },
         std::move(look_up));
   }
 
-  Addresses get_addresses(std::uint32_t connection_index, std::size_t receiver_index = 0) {
+  Addresses get_addresses(const std::string& name) {
     const std::lock_guard lock(mutex_);
-    return addresses_[{connection_index, receiver_index}];
+    return addresses_[name];
   }
 
   const Address ipv4 = Address::from_ipv4(INADDR_LOOPBACK, 1);
 
  private:
   std::mutex mutex_;
-  std::map<std::pair<std::uint32_t, std::size_t>, Addresses> addresses_;
+  std::map<std::string, Addresses> addresses_;
 };
 
 TEST_F(NameResolverTest, AnUnansweredQueryDelaysNeitherAnotherNameNorStop) {
@@ -43,11 +42,9 @@ TEST_F(NameResolverTest, AnUnansweredQueryDelaysNeitherAnotherNameNorStop) {
         }
         return Addresses{address};
       });
-  resolver.add_connection({{{"unanswered", 1}, {"answered", 1}}, {{"standby", 1}}});
-  resolver.add_connection({{{"other", 1}}});
-  wait_until([&] {
-    return !get_addresses(0).empty() && !get_addresses(0, 1).empty() && !get_addresses(1).empty();
-  });
+  resolver.request_addresses({.name = "first", .address_texts = {"unanswered:1", "answered:1"}});
+  resolver.request_addresses({.name = "second", .address_texts = {"other:1"}});
+  wait_until([&] { return !get_addresses("first").empty() && !get_addresses("second").empty(); });
   resolver.stop();
   answer.set_value();
 }
@@ -58,9 +55,9 @@ TEST_F(NameResolverTest, ARefreshOfThePrimaryLeavesTheStandbysAlone) {
     ++counts->at(endpoint.host == "primary" ? 0 : 1);
     return Addresses{address};
   });
-  resolver.add_connection({{{"primary", 1}}, {{"standby", 1}}});
+  resolver.request_addresses({.name = "standby", .address_texts = {"standby:1"}});
   wait_until([&] {
-    resolver.refresh_connection(0, false);
+    resolver.request_addresses({.name = "primary", .address_texts = {"primary:1"}});
     return counts->at(0) >= 3 && counts->at(1) != 0;
   });
   EXPECT_EQ(counts->at(1), 1);
@@ -75,27 +72,29 @@ TEST_F(NameResolverTest, ManyIpv6AddressesDoNotHideAnIpv4Address) {
     addresses.push_back(address);
     return addresses;
   });
-  resolver.add_connection({{{"name", 1}}});
-  wait_until([&] { return !get_addresses(0).empty(); });
-  EXPECT_EQ(get_addresses(0).at(1), ipv4);
+  resolver.request_addresses({.name = "receiver", .address_texts = {"name:1"}});
+  wait_until([&] { return !get_addresses("receiver").empty(); });
+  EXPECT_EQ(get_addresses("receiver").at(1), ipv4);
 }
 
 TEST_F(NameResolverTest, AScopeFollowsItsInterfaceWhenThatIsCreatedAgain) {
   const auto parsed = unwrap_result(
-      parse_connect_options({.name = "receiver", .addresses = {"[fe80::2%absent0]:7400"}}));
+      parse_receiver_address({.name = "receiver", .addresses = {"[fe80::2%absent0]:7400"}}));
   NameResolver resolver = create_resolver(
       [index = std::make_shared<std::atomic<std::uint32_t>>(70)](const HostAndPort&) {
         return Addresses{{.ip = {0xfe, 0x80}, .scope_id = ++*index}};
       });
-  resolver.add_connection(parsed.endpoints);
-  wait_until([&] { return !get_addresses(0).empty() && get_addresses(0)[0].scope_id >= 72; });
+  resolver.request_addresses(parsed);
+  wait_until([&] {
+    return !get_addresses("receiver").empty() && get_addresses("receiver")[0].scope_id >= 72;
+  });
 }
 
 TEST_F(NameResolverTest, AReceiverNameMayEndWithTheDotOfTheRoot) {
   const auto parsed = unwrap_result(
       parse_connect_options({.name = "agg1.example.", .addresses = {"agg1.example.:7400"}}));
-  EXPECT_EQ(parsed.config.receivers.at(0).name, "agg1.example");
-  EXPECT_EQ(parsed.endpoints.at(0).at(0).host, "agg1.example.");
+  EXPECT_EQ(parsed.receivers.at(0).name, "agg1.example");
+  EXPECT_EQ(parsed.receivers.at(0).address_texts.at(0), "agg1.example.:7400");
 }
 
 }  // namespace

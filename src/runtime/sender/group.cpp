@@ -12,13 +12,16 @@ namespace {
 
 constexpr std::size_t kMaxMemberCount = 64;
 constexpr std::size_t kMaxGroupNameSize = 253;
-constexpr std::uint32_t kMaxLaneCount = 32;
+/// The longest suffix of a lane's name is "/urgent".
+constexpr std::size_t kMaxLaneSuffixSize = 7;
 
 Status validate_options(const GroupOptions& options) {
-  if (options.name.empty() || options.name.size() > kMaxGroupNameSize) {
+  const std::size_t max_name_size =
+      kMaxGroupNameSize - (options.lane_count != 0 ? kMaxLaneSuffixSize : 0);
+  if (options.name.empty() || options.name.size() > max_name_size) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("the group name has {} bytes; expected 1 to {}", options.name.size(),
-                             kMaxGroupNameSize)};
+                             max_name_size)};
   }
   if (options.members.empty() || options.members.size() > kMaxMemberCount) {
     return Error{ErrorCode::invalid_argument,
@@ -38,15 +41,14 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   if (const Status status = validate_options(options); !status) {
     return status.error();
   }
-  GroupConfig config{.name = options.name, .send_buffer = options.send_buffer};
-  ReceiverEndpoints member_endpoints;
+  GroupConfig config{
+      .name = options.name, .send_buffer = options.send_buffer, .lane_count = options.lane_count};
   for (const ReceiverAddress& member : options.members) {
-    auto parsed = parse_connect_options({.name = member.name, .addresses = member.addresses});
+    Result<ResolvedReceiver> parsed = parse_receiver_address(member);
     if (!parsed) {
       return parsed.error();
     }
-    config.members.push_back(std::move(parsed->config.receivers[0]));
-    member_endpoints.push_back(std::move(parsed->endpoints[0]));
+    config.members.push_back(std::move(*parsed));
   }
   Lock lock(mutex_);
   if (state_ != State::open) {
@@ -57,12 +59,8 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   if (!layout) {
     return layout;
   }
-  for (const GroupLayout::Entry& entry : layout->connections) {
-    ReceiverEndpoints endpoints;
-    for (const std::optional<std::size_t>& index : entry.member_indexes) {
-      endpoints.push_back(index ? member_endpoints[*index] : std::vector<HostAndPort>());
-    }
-    register_connection(now, entry.name, endpoints);
+  for (const std::string& name : layout->connection_names) {
+    register_connection(now, name);
   }
   finish_update(lock);
   return layout;
@@ -138,7 +136,7 @@ Result<Group> Sender::connect_group(const GroupOptions& options) {
       return layout.error();
     }
     std::vector<Connection> connections;
-    for (std::uint32_t offset = 0; offset < layout->connections.size(); ++offset) {
+    for (std::uint32_t offset = 0; offset < layout->connection_names.size(); ++offset) {
       connections.emplace_back(layout->first_connection_index + offset, runtime_);
     }
     return Group(layout->group_index, std::move(connections), layout->last_stored_tag, runtime_);

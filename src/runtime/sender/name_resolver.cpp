@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 
+#include "base/check.hpp"
 #include "crypto/peer_name.hpp"
 #include "runtime/os/system.hpp"
 
@@ -40,7 +40,9 @@ std::vector<Address> interleave_families(const std::vector<Address>& addresses) 
   return result;
 }
 
-Status append_receiver(ReceiverAddress receiver, ParsedConnection& parsed) {
+}  // namespace
+
+Result<ResolvedReceiver> parse_receiver_address(ReceiverAddress receiver) {
   // A certificate has the name without the dot of the root.
   if (receiver.name.ends_with('.')) {
     receiver.name.pop_back();
@@ -53,8 +55,7 @@ Status append_receiver(ReceiverAddress receiver, ParsedConnection& parsed) {
                  fmt::format("receiver '{}' has {} addresses; expected 1 to {}", receiver.name,
                              receiver.addresses.size(), kMaxAddressCount)};
   }
-  parsed.config.receivers.push_back({.name = receiver.name, .address_texts = receiver.addresses});
-  parsed.endpoints.emplace_back();
+  ResolvedReceiver parsed{.name = receiver.name, .address_texts = receiver.addresses};
   for (const std::string& text : receiver.addresses) {
     auto endpoint = parse_host_and_port(text);
     if (!endpoint) {
@@ -68,18 +69,14 @@ Status append_receiver(ReceiverAddress receiver, ParsedConnection& parsed) {
                                text, receiver.name)};
     }
     if (address) {
-      parsed.config.receivers.back().addresses.push_back(*address);
+      parsed.addresses.push_back(*address);
     }
-    parsed.endpoints.back().push_back(std::move(*endpoint));
   }
-  std::vector<Address>& addresses = parsed.config.receivers.back().addresses;
-  addresses = interleave_families(addresses);
-  return {};
+  parsed.addresses = interleave_families(parsed.addresses);
+  return parsed;
 }
 
-}  // namespace
-
-Result<ParsedConnection> parse_connect_options(const ConnectOptions& options) {
+Result<ConnectionConfig> parse_connect_options(const ConnectOptions& options) {
   if (options.standbys.size() > kMaxStandbyCount) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("standbys has {} entries; expected at most {}",
@@ -87,14 +84,15 @@ Result<ParsedConnection> parse_connect_options(const ConnectOptions& options) {
   }
   std::vector<ReceiverAddress> receivers = {{options.name, options.addresses}};
   receivers.insert(receivers.end(), options.standbys.begin(), options.standbys.end());
-  ParsedConnection parsed{
-      .config = {.send_buffer = options.send_buffer, .is_diagnostic = options.diagnostic}};
+  ConnectionConfig config{.send_buffer = options.send_buffer, .is_diagnostic = options.diagnostic};
   for (const ReceiverAddress& receiver : receivers) {
-    if (const Status status = append_receiver(receiver, parsed); !status) {
-      return status.error();
+    Result<ResolvedReceiver> parsed = parse_receiver_address(receiver);
+    if (!parsed) {
+      return parsed.error();
     }
+    config.receivers.push_back(std::move(*parsed));
   }
-  return parsed;
+  return config;
 }
 
 class NameResolver::State : public std::enable_shared_from_this<State> {
@@ -102,35 +100,29 @@ class NameResolver::State : public std::enable_shared_from_this<State> {
   State(std::function<void(Resolution)> callback, LookUp look_up)
       : callback_(std::move(callback)), look_up_(std::move(look_up)) {}
 
-  std::uint32_t add_connection(const ReceiverEndpoints& endpoints) {
+  void request_addresses(const ResolvedReceiver& receiver) {
     const std::lock_guard lock(mutex_);
-    const auto connection_index = static_cast<std::uint32_t>(connections_.size());
-    std::vector<Lookup> lookups;
-    for (std::size_t receiver_index = 0; receiver_index < endpoints.size(); ++receiver_index) {
-      for (const HostAndPort& endpoint : endpoints[receiver_index]) {
-        const auto address = parse_numeric_address(endpoint);
-        lookups.push_back({connection_index, receiver_index, endpoint,
-                           address ? std::vector{*address} : std::vector<Address>(),
-                           address && !has_scope(endpoint)});
-      }
-    }
-    connections_.push_back(std::move(lookups));
-    return connection_index;
-  }
-
-  void refresh_connection(std::uint32_t connection_index, bool includes_standbys = true) {
-    const std::lock_guard lock(mutex_);
-    for (Lookup& lookup : connections_[connection_index]) {
-      if (!lookup.is_constant && !lookup.has_thread && !is_stopped_ &&
-          (includes_standbys || lookup.receiver_index == 0)) {
-        // Without a thread the connection fails, which calls this again.
-        auto thread = try_start_thread(
-            "pullwire-dns", [self = shared_from_this(), &lookup] { self->run_lookup(lookup); });
+    const std::shared_ptr<Entry> entry = find_or_create_entry(receiver);
+    for (Lookup& lookup : entry->lookups) {
+      if (!lookup.is_constant && !lookup.has_thread && !is_stopped_) {
+        // Without a thread the attach fails, which calls this again.
+        auto thread = try_start_thread("pullwire-dns", [self = shared_from_this(), entry, &lookup] {
+          self->run_lookup(*entry, lookup);
+        });
         lookup.has_thread = static_cast<bool>(thread);
         if (thread) {
           thread->detach();
         }
       }
+    }
+  }
+
+  void forget_receiver(const ResolvedReceiver& receiver) {
+    const std::lock_guard lock(mutex_);
+    if (const auto entry = std::ranges::find(entries_, receiver, &Entry::receiver);
+        entry != entries_.end()) {
+      (*entry)->is_forgotten = true;
+      entries_.erase(entry);
     }
   }
 
@@ -143,29 +135,49 @@ class NameResolver::State : public std::enable_shared_from_this<State> {
 
  private:
   struct Lookup {
-    std::uint32_t connection_index = 0;
-    std::size_t receiver_index = 0;
     HostAndPort endpoint;
     std::vector<Address> addresses;
     bool is_constant = false;
     bool has_thread = false;
     Instant next_time;
   };
+  struct Entry {
+    ResolvedReceiver receiver;
+    std::vector<Lookup> lookups;
+    bool is_forgotten = false;
+  };
 
-  void run_lookup(Lookup& lookup) {
+  std::shared_ptr<Entry> find_or_create_entry(const ResolvedReceiver& receiver) {
+    if (const auto entry = std::ranges::find(entries_, receiver, &Entry::receiver);
+        entry != entries_.end()) {
+      return *entry;
+    }
+    Entry entry{receiver};
+    for (const std::string& text : receiver.address_texts) {
+      const Result<HostAndPort> endpoint = parse_host_and_port(text);
+      PW_CHECK(endpoint);
+      const auto address = parse_numeric_address(*endpoint);
+      entry.lookups.push_back({*endpoint, address ? std::vector{*address} : std::vector<Address>(),
+                               address && !has_scope(*endpoint)});
+    }
+    return entries_.emplace_back(std::make_shared<Entry>(std::move(entry)));
+  }
+
+  void run_lookup(const Entry& entry, Lookup& lookup) {
     std::unique_lock lock(mutex_);
-    while (lookup.has_thread &&
-           !condition_.wait_until(lock, lookup.next_time, [this] { return is_stopped_; })) {
+    const auto is_finished = [&] { return is_stopped_ || entry.is_forgotten; };
+    while (lookup.has_thread && !condition_.wait_until(lock, lookup.next_time, is_finished)) {
       lock.unlock();
       const Result<std::vector<Address>> addresses = look_up_(lookup.endpoint);
-      publish_result(lookup, addresses);
+      publish_result(entry, lookup, addresses);
       lock.lock();
       lookup.next_time = make_deadline(kMinRefreshInterval);
       lookup.has_thread = !addresses || has_scope(lookup.endpoint);
     }
   }
 
-  void publish_result(Lookup& lookup, const Result<std::vector<Address>>& result) {
+  void publish_result(const Entry& entry, Lookup& lookup,
+                      const Result<std::vector<Address>>& result) {
     const std::lock_guard callback_lock(callback_mutex_);
     std::unique_lock lock(mutex_);
     if (is_stopped_ || (result && has_scope(lookup.endpoint) && *result == lookup.addresses)) {
@@ -175,35 +187,32 @@ class NameResolver::State : public std::enable_shared_from_this<State> {
       lookup.addresses = *result;
     }
     std::vector<Address> addresses;
-    for (const Lookup& other : connections_[lookup.connection_index]) {
-      if (other.receiver_index == lookup.receiver_index) {
-        addresses.insert(addresses.end(), other.addresses.begin(), other.addresses.end());
-      }
+    for (const Lookup& other : entry.lookups) {
+      addresses.insert(addresses.end(), other.addresses.begin(), other.addresses.end());
     }
     lock.unlock();
-    callback_({lookup.connection_index, lookup.receiver_index, interleave_families(addresses),
-               result ? Status() : result.error()});
+    callback_({entry.receiver, interleave_families(addresses), result ? Status() : result.error()});
   }
 
   const std::function<void(Resolution)> callback_;
   const LookUp look_up_;
-  /// Is locked before `mutex_`. The callback may call `refresh_connection`.
+  /// Is locked before `mutex_`. The callback may call `request_addresses`.
   std::mutex callback_mutex_;
   std::mutex mutex_;
   std::condition_variable condition_;
-  std::deque<std::vector<Lookup>> connections_;
+  std::vector<std::shared_ptr<Entry>> entries_;
   bool is_stopped_ = false;
 };
 
 NameResolver::NameResolver(std::function<void(Resolution)> callback, LookUp look_up)
     : state_(std::make_shared<State>(std::move(callback), std::move(look_up))) {}
 
-void NameResolver::add_connection(const ReceiverEndpoints& endpoints) {
-  state_->refresh_connection(state_->add_connection(endpoints));
+void NameResolver::request_addresses(const ResolvedReceiver& receiver) {
+  state_->request_addresses(receiver);
 }
 
-void NameResolver::refresh_connection(std::uint32_t connection_index, bool includes_standbys) {
-  state_->refresh_connection(connection_index, includes_standbys);
+void NameResolver::forget_receiver(const ResolvedReceiver& receiver) {
+  state_->forget_receiver(receiver);
 }
 
 void NameResolver::stop() {

@@ -9,24 +9,17 @@
 
 namespace pullwire {
 
-/// The addresses of a connection's primary, then those of each standby.
-using ReceiverEndpoints = std::vector<std::vector<HostAndPort>>;
-
-struct ParsedConnection {
-  /// Holds the numeric addresses only.
-  ConnectionConfig config;
-  ReceiverEndpoints endpoints;
-};
-
-Result<ParsedConnection> parse_connect_options(const ConnectOptions& options);
+/// The result holds the numeric addresses only.
+Result<ResolvedReceiver> parse_receiver_address(ReceiverAddress receiver);
+Result<ConnectionConfig> parse_connect_options(const ConnectOptions& options);
 
 /// Thread-safe. Each host name has its own thread while it needs a lookup, so one that the resolver
 /// does not answer delays no other.
-class NameResolver {
+class NameResolver final : public AddressResolver {
  public:
   struct Resolution {
-    std::uint32_t connection_index = 0;
-    std::size_t receiver_index = 0;
+    /// As given to `request_addresses`.
+    ResolvedReceiver receiver;
     /// For a name that failed, these include the addresses that it last had.
     std::vector<Address> addresses;
     Status status;
@@ -41,12 +34,14 @@ class NameResolver {
   NameResolver& operator=(const NameResolver&) = delete;
   ~NameResolver() { stop(); }
 
-  /// Registers the connection with the next index, and resolves its names until that succeeds. An
-  /// address with a scope, such as "fe80::2%eth0", is resolved every second: the interface's index
-  /// changes when it is created again.
-  void add_connection(const ReceiverEndpoints& endpoints);
-  /// Resolves the connection's names, or only its primary's, again, at most once a second.
-  void refresh_connection(std::uint32_t connection_index, bool includes_standbys = true);
+  Result<ResolvedReceiver> parse_receiver(const ReceiverAddress& receiver) const override {
+    return parse_receiver_address(receiver);
+  }
+  /// Resolves each name until that succeeds, at most once a second. An address with a scope, such
+  /// as "fe80::2%eth0", is resolved every second: the interface's index changes when it is created
+  /// again.
+  void request_addresses(const ResolvedReceiver& receiver) override;
+  void forget_receiver(const ResolvedReceiver& receiver) override;
   /// Waits for a running callback, but for no lookup. No callback follows.
   void stop();
 

@@ -46,18 +46,16 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) noex
     return make_closed_error();
   }
   const Instant now = read_clock();
-  auto index = core_.add_connection(now, parsed->config);
+  auto index = core_.add_connection(now, *parsed);
   if (index) {
-    register_connection(now, parsed->config.receivers[0].name, parsed->endpoints);
+    register_connection(now, parsed->get_name());
     finish_update(lock);
   }
   return index;
 }
 
-void SenderRuntime::register_connection(Instant now, const std::string& name,
-                                        const ReceiverEndpoints& endpoints) {
+void SenderRuntime::register_connection(Instant now, const std::string& name) {
   connections_.push_back({.name = name});
-  resolver_.add_connection(endpoints);
   // The handshake's public-key work is left to the I/O thread.
   has_new_connection_ = true;
   poll_time_ = now;

@@ -163,12 +163,12 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       is_durable_(resources.outbox != nullptr),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),
-      core_(std::move(resources.config), random_, handshakes_),
+      resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)),
+      core_(std::move(resources.config), random_, handshakes_, &resolver_),
       poller_(std::move(resources.poller)),
       uplinks_(core_, poller_, logger_, options.udp_only),
       repair_time_(make_deadline(kJournalCheckInterval)),
-      signal_(std::move(resources.signal_descriptor)),
-      resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)) {}
+      signal_(std::move(resources.signal_descriptor)) {}
 
 void SenderRuntime::run_loop() {
   SenderPoller::ReadySet ready;
@@ -231,10 +231,6 @@ void SenderRuntime::poll_core() {
     poll_time_ = now;
   }
   uplinks_.write_datagrams(now, output_);
-  for (const std::uint32_t index : core_.take_primary_failures()) {
-    // Another address for the standby would end its working session.
-    resolver_.refresh_connection(index, false);
-  }
   collect_output(now);
   payload_pool_.trim_cache(now);
 }
@@ -270,13 +266,9 @@ void SenderRuntime::collect_output(Instant now) {
 
 void SenderRuntime::publish_event(Event event) {
   const auto connection = std::ranges::find(connections_, event.peer_name, &ConnectionState::name);
-  if (connection != connections_.end()) {
-    if (event.kind == EventKind::writable && !std::exchange(connection->expects_writable, false)) {
-      return;
-    }
-    if (event.kind == EventKind::connect_failed || event.kind == EventKind::disconnected) {
-      resolver_.refresh_connection(static_cast<std::uint32_t>(connection - connections_.begin()));
-    }
+  if (connection != connections_.end() && event.kind == EventKind::writable &&
+      !std::exchange(connection->expects_writable, false)) {
+    return;
   }
   // An outbox in memory is behind after every restart.
   if (is_durable_ || event.kind != EventKind::outbox_behind) {
@@ -392,11 +384,9 @@ void SenderRuntime::apply_resolution(const NameResolver::Resolution& resolution)
   if (state_ >= State::closed) {
     return;
   }
-  core_.set_addresses(resolution.connection_index, resolution.receiver_index, resolution.addresses);
+  core_.set_addresses(resolution.receiver, resolution.addresses);
   if (!resolution.status) {
-    publish_event({.kind = EventKind::connect_failed,
-                   .peer_name = connections_[resolution.connection_index].name,
-                   .error = resolution.status.error()});
+    core_.report_lookup_failure(resolution.receiver, resolution.status.error());
   }
   finish_update(lock);
 }

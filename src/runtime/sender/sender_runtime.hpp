@@ -149,8 +149,7 @@ class SenderRuntime : public ProcessBound {
   /// Records the pending messages of `name` below `end_sequence`. Runs on the outbox's thread.
   void audit_removal(const std::string& name, std::uint64_t end_sequence);
   /// Follows the core's acceptance of a connection.
-  void register_connection(Instant now, const std::string& name,
-                           const ReceiverEndpoints& endpoints);
+  void register_connection(Instant now, const std::string& name);
   Result<Destination> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
                                         const SendOptions& options,
                                         std::optional<Instant> deadline) noexcept;
@@ -208,6 +207,8 @@ class SenderRuntime : public ProcessBound {
   std::mutex withdrawal_mutex_;
   std::unique_ptr<OutboxStore> outbox_;
 
+  /// `close` stops it, so that no callback outlasts the members below.
+  NameResolver resolver_;
   FairMutex mutex_;
   SenderCore core_;
   SenderPoller poller_;
@@ -252,7 +253,6 @@ class SenderRuntime : public ProcessBound {
 
   std::mutex close_mutex_;
   std::optional<Status> close_status_;
-  NameResolver resolver_;
   Worker outbox_worker_{"pullwire-outbox"};
   /// Runs while the outbox's thread hangs.
   Worker withdrawal_worker_{"pullwire-undo"};

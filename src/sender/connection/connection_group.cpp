@@ -5,27 +5,43 @@
 namespace pullwire {
 namespace {
 
-/// Covers a failover, and a takeover from a dead instance of the outbox.
-constexpr Duration kMaxHoldTime = 3s;
 constexpr Duration kWaitCheckInterval = 100ms;
 
 }  // namespace
 
-Membership hash_members(const GroupConfig& config) {
-  Membership members;
-  for (const ResolvedReceiver& member : config.members) {
-    members.push_back(hash_name(member.name));
+std::vector<std::string> list_keyed_names(const GroupConfig& config) {
+  std::vector<std::string> names(config.lane_count != 0 ? config.lane_count
+                                                        : config.members.size());
+  for (std::uint32_t index = 0; index < names.size(); ++index) {
+    names[index] =
+        config.lane_count != 0 ? make_lane_name(config.name, index) : config.members[index].name;
   }
-  return members;
+  return names;
 }
 
-ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, GroupConfig config,
-                                 const std::vector<SenderConnection*>& connections)
+Membership hash_keyed_names(const GroupConfig& config) {
+  Membership hashes;
+  std::ranges::transform(list_keyed_names(config), std::back_inserter(hashes), hash_name);
+  return hashes;
+}
+
+ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, EndpointTable& endpoints,
+                                 GroupConfig config,
+                                 const std::vector<SenderConnection*>& connections,
+                                 std::span<const std::byte> stored_list)
     : context_(context),
       config_(std::move(config)),
       sender_hash_(hash_name(context.sender_name)),
-      members_(hash_members(config_)),
-      is_holding_(connections.front()->get_history().flags_resubmissions()) {
+      members_(hash_keyed_names(config_)) {
+  if (config_.lane_count != 0) {
+    lanes_.emplace(now, context, endpoints, config_, store_, *connections.front(), stored_list);
+  } else {
+    std::vector<ReceiverEndpoint*> members;
+    for (const ResolvedReceiver& member : config_.members) {
+      members.push_back(&endpoints.find_or_create_endpoint(member));
+    }
+    store_.set_members(members);
+  }
   for (SenderConnection* connection : connections) {
     add_connection(now, *connection);
   }
@@ -33,7 +49,7 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, GroupConfi
 
 void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) {
   connection.mark_group_member();
-  connection.set_held(is_holding_);
+  tag_ceiling_group_.add_connection(connection);
   connection.set_group_store(store_);
   if (const std::optional<UniqueId>& store_id = connection.get_ledger().get_store_id()) {
     store_.add_recovered_id(*store_id, connection.is_report_only());
@@ -51,23 +67,22 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
     former_routes_.push_back({&connection.get_ledger(), *end_sequence,
                               hash_name(connection.get_name()), former_members});
   }
-  if (connections_.size() < members_.size()) {
+  if (!lanes_ && connections_.size() < members_.size()) {
     record.routes.push_back({members_});
   }
+  record.lane_count = config_.lane_count;
   connection.get_history().join_group(now, config_.name, encode_group_record(record));
   connections_.push_back(&connection);
-}
-
-void ConnectionGroup::add_possible_connection(SenderConnection& connection) {
-  if (std::ranges::count(connections_, &connection) == 0 &&
-      std::ranges::count(possible_connections_, &connection) == 0) {
-    possible_connections_.push_back(&connection);
+  if (lanes_) {
+    lanes_->add_connection(now, connection);
   }
 }
 
 void ConnectionGroup::remove_connection(const SenderConnection& connection) {
-  if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) != 0) {
-    reply_count_ = 0;
+  std::erase(connections_, &connection);
+  tag_ceiling_group_.remove_connection(connection);
+  if (lanes_) {
+    lanes_->remove_connection(connection);
   }
 }
 
@@ -77,7 +92,9 @@ std::vector<std::string> ConnectionGroup::take_stored_names() {
     std::ranges::move(member->get_history().take_group_connections(), std::back_inserter(names));
   }
   // Each name can become a connection, so a receiver must not be able to supply any text.
-  std::erase_if(names, [](const std::string& name) { return !validate_peer_name(name); });
+  std::erase_if(names, [prefix = config_.name + '/'](std::string_view name) {
+    return !validate_peer_name(name.substr(name.starts_with(prefix) ? prefix.size() : 0));
+  });
   return names;
 }
 
@@ -125,7 +142,7 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now) {
   remove_finished_routes();
-  return std::min(share_tag_ceiling(now), check_waits(now));
+  return std::min(tag_ceiling_group_.update_state(now), check_waits(now));
 }
 
 Instant ConnectionGroup::check_waits(Instant now) {
@@ -146,42 +163,6 @@ Instant ConnectionGroup::check_waits(Instant now) {
     has_moved |= connection->check_wait(now);
   }
   return has_moved ? now : wait_check_time_;
-}
-
-Instant ConnectionGroup::share_tag_ceiling(Instant now) {
-  // A resubmission may take another connection than its original, so every first reply counts.
-  const std::size_t connection_count = connections_.size() + possible_connections_.size();
-  if (!connections_.front()->get_history().flags_resubmissions() ||
-      reply_count_ == connection_count) {
-    return kNever;
-  }
-  std::size_t reply_count = 0;
-  std::optional<std::uint64_t> ceiling = missing_tag_;
-  for (SenderConnection* connection : possible_connections_) {
-    reply_count += connection->get_history().has_attached() ? 1 : 0;
-    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
-  }
-  for (SenderConnection* connection : connections_) {
-    reply_count += connection->get_history().has_reply() ? 1 : 0;
-    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
-  }
-  const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
-  const bool is_complete = reply_count == connection_count;
-  if (has_new_reply) {
-    hold_deadline_ = std::min(hold_deadline_, now + kMaxHoldTime);
-  }
-  if (is_holding_ ? !is_complete && now < hold_deadline_ : !has_new_reply) {
-    return is_holding_ ? hold_deadline_ : kNever;
-  }
-  is_holding_ = false;
-  for (SenderConnection* connection : connections_) {
-    connection->get_history().raise_tag_ceiling(now, ceiling);
-    if (!is_complete && connection->get_history().has_reply()) {
-      connection->get_ledger().flag_tags_through(UINT64_MAX);
-    }
-    connection->set_held(false);
-  }
-  return now;
 }
 
 }  // namespace pullwire

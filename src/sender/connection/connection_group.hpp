@@ -6,38 +6,39 @@
 #include <set>
 
 #include "sender/connection/group_routing.hpp"
-#include "sender/connection/sender_connection.hpp"
+#include "sender/connection/lane_set.hpp"
+#include "sender/connection/tag_ceiling_group.hpp"
 
 namespace pullwire {
 
-Membership hash_members(const GroupConfig& config);
+/// Returns the names of the connections that take the group's keys: its lanes, or else its members.
+std::vector<std::string> list_keyed_names(const GroupConfig& config);
+Membership hash_keyed_names(const GroupConfig& config);
 
 /// A removed member's connection stays attached through the others, because only its own attach
 /// compares its messages with the store. If the outbox holds nothing for it, it is *report-only*:
-/// it has no connection index and no statistics, and takes no messages.
+/// it has no connection index and no statistics, and takes no messages. When a group changes over
+/// to lanes, all its members' connections count as removed.
 class ConnectionGroup {
  public:
-  /// `connections` are new. Those of `config.members` come first, and then those of removed
-  /// members.
-  ConnectionGroup(Instant now, SenderContext& context, GroupConfig config,
-                  const std::vector<SenderConnection*>& connections);
+  /// `connections` are new. Those of `list_keyed_names` come first, and then the removed ones.
+  /// `stored_list` is the StoredMemberList of the first.
+  ConnectionGroup(Instant now, SenderContext& context, EndpointTable& endpoints, GroupConfig config,
+                  const std::vector<SenderConnection*>& connections,
+                  std::span<const std::byte> stored_list);
 
-  /// Takes a new connection of a removed member.
+  /// Takes a new connection that takes no keys.
   void add_connection(Instant now, SenderConnection& connection);
-  /// Takes a report-only connection that may have been this group's. The group waits for its first
-  /// reply, and flags the tags that the outbox lacks of it.
-  void add_possible_connection(SenderConnection& connection);
-  /// Takes the highest such tag of a connection that is not open. Call it when a first reply
-  /// arrives.
-  void add_missing_tag(std::optional<std::uint64_t> tag) {
-    missing_tag_ = std::max(missing_tag_, tag);
-  }
   void remove_connection(const SenderConnection& connection);
   /// Returns, once, the names that the receipt store has for this group's connections.
   std::vector<std::string> take_stored_names();
 
   const GroupConfig& get_config() const { return config_; }
   const std::string& get_name() const { return config_.name; }
+  TagCeilingGroup& get_tag_ceiling_group() { return tag_ceiling_group_; }
+  /// Null for a group without lanes.
+  LaneSet* get_lanes() { return lanes_ ? &*lanes_ : nullptr; }
+  /// Counts the connections that take keys.
   std::size_t count_members() const { return members_.size(); }
   /// These two return an index into `connections`.
   std::size_t find_member(std::uint64_t key) const {
@@ -65,26 +66,19 @@ class ConnectionGroup {
   };
 
   void remove_finished_routes();
-  Instant share_tag_ceiling(Instant now);
   Instant check_waits(Instant now);
 
   SenderContext& context_;
   GroupConfig config_;
   std::uint64_t sender_hash_;
   Membership members_;
-  GroupStore store_{members_.size()};
+  GroupStore store_;
   std::vector<SenderConnection*> connections_;
-  std::vector<SenderConnection*> possible_connections_;
-  std::optional<std::uint64_t> missing_tag_;
+  TagCeilingGroup tag_ceiling_group_;
+  std::optional<LaneSet> lanes_;
   std::vector<FormerRoute> former_routes_;
   std::size_t next_member_index_ = 0;
   Instant wait_check_time_;
-
-  /// How many connections had a first reply at the last update, and until when they wait for the
-  /// others.
-  std::size_t reply_count_ = 0;
-  Instant hold_deadline_ = kNever;
-  bool is_holding_;
 };
 
 }  // namespace pullwire

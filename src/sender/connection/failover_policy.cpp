@@ -203,18 +203,19 @@ Instant FailoverPolicy::update_return_time(Instant now, const PendingMessages& m
 }
 
 FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessages& messages,
-                                               std::span<const ReceiverState> receivers) const {
+                                               std::span<const ReceiverState> receivers,
+                                               std::size_t index) const {
   using Action = FailoverDecision::Action;
-  const ReceiverState& primary = receivers[0];
+  const ReceiverState& primary = receivers[index];
   if (primary.report_time < now - kMinReportLifetime) {
-    return {Action::request_reports, {0}};
+    return {Action::request_reports, {index}};
   }
   // A return would undo the move that the pending message has caused.
   if (messages.has_moved_message && messages.wait < kMinWaitForIdleReceiver) {
     return {};
   }
-  if (compare_offer(now, messages, receivers, 0) == Offer::shorter_wait) {
-    return {Action::move, {0}};
+  if (compare_offer(now, messages, receivers, index) == Offer::shorter_wait) {
+    return {Action::move, {index}};
   }
   // After a freeze, it first reads what has queued up and repeats its handshakes. It has no message
   // whose wait would show that.
@@ -225,7 +226,7 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
   const Duration max_wait =
       std::max(kMinSlowWait, get_peak_wait(receivers[messages.receiver_index]));
   return primary.has_working_store && get_peak_wait(primary) <= max_wait
-             ? FailoverDecision{Action::drain, {0}}
+             ? FailoverDecision{Action::drain, {index}}
              : FailoverDecision{.is_primary_slow =
                                     get_peak_wait(primary) > kMedianWaitFactor * max_wait};
 }

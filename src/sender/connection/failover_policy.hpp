@@ -104,9 +104,10 @@ class FailoverPolicy {
 
   /// At a standby: returns when to ask the primary whether it accepts the connection.
   Instant update_return_time(Instant now, const PendingMessages& messages);
-  /// The primary has accepted.
+  /// The preferred receiver with `index`, normally the primary, has accepted.
   FailoverDecision decide_return(Instant now, const PendingMessages& messages,
-                                 std::span<const ReceiverState> receivers) const;
+                                 std::span<const ReceiverState> receivers,
+                                 std::size_t index = 0) const;
   /// Starts the backoff before the next return.
   void postpone_return(Instant now);
   /// A return has failed, or may not last. `is_receiver_slow` is for an `Action::move` and for

@@ -8,7 +8,12 @@ namespace pullwire {
 namespace {
 
 /// An `end_sequence` follows its `membership`.
-enum class RecordType : std::uint64_t { group_name = 1, membership = 2, end_sequence = 3 };
+enum class RecordType : std::uint64_t {
+  group_name = 1,
+  membership = 2,
+  end_sequence = 3,
+  lane_count = 4
+};
 
 /// The finalizer of SplitMix64.
 constexpr std::uint64_t mix_bits(std::uint64_t value) {
@@ -17,12 +22,16 @@ constexpr std::uint64_t mix_bits(std::uint64_t value) {
   return value ^ (value >> 31U);
 }
 
-constexpr std::uint64_t compute_score(std::uint64_t member_hash, std::uint64_t sender_hash,
-                                      std::uint64_t key) {
+}  // namespace
+
+std::uint64_t compute_score(std::uint64_t member_hash, std::uint64_t sender_hash,
+                            std::uint64_t key) {
   return mix_bits(mix_bits(sender_hash ^ key) + member_hash);
 }
 
-}  // namespace
+std::string make_lane_name(std::string_view group_name, std::uint32_t lane_index) {
+  return std::string(group_name) + '/' + std::to_string(lane_index);
+}
 
 std::uint64_t hash_name(std::string_view name) {
   std::uint64_t hash = name.size();
@@ -69,6 +78,9 @@ std::vector<std::byte> encode_group_record(const GroupRecord& record) {
     writer.add_parameter(RecordType::membership, std::as_bytes(std::span(members)));
     writer.add_parameter(RecordType::end_sequence, end_sequence);
   }
+  if (record.lane_count != 0) {
+    writer.add_parameter(RecordType::lane_count, std::uint64_t{record.lane_count});
+  }
   return writer.take_bytes();
 }
 
@@ -85,6 +97,8 @@ GroupRecord decode_group_record(std::span<const std::byte> bytes) {
       }
     } else if (type == RecordType::end_sequence && !record.routes.empty()) {
       record.routes.back().end_sequence = value.read_varint();
+    } else if (type == RecordType::lane_count) {
+      record.lane_count = static_cast<std::uint32_t>(value.read_varint(UINT32_MAX));
     }
   });
   return record;

@@ -9,12 +9,15 @@
 
 namespace pullwire {
 
-/// The hashes of a group's member names.
+/// The hashes of the names of the connections that take a group's keys: its members or its lanes.
 using Membership = std::vector<std::uint64_t>;
 
 /// Outboxes store these hashes, and the order of a key's messages depends on its connection, so
-/// neither function may ever change.
+/// none of these four functions may ever change.
 std::uint64_t hash_name(std::string_view name);
+std::string make_lane_name(std::string_view group_name, std::uint32_t lane_index);
+std::uint64_t compute_score(std::uint64_t member_hash, std::uint64_t sender_hash,
+                            std::uint64_t key);
 /// Returns the index of the member that takes `key`. Adding or removing a member moves only the
 /// keys of that member.
 std::size_t choose_member(const Membership& members, std::uint64_t sender_hash, std::uint64_t key);
@@ -33,8 +36,10 @@ struct GroupRecord {
   };
 
   std::string group_name;
-  /// Each membership under which a message that may be pending was routed.
+  /// Each membership under which a message that may be pending was routed. Lanes have none,
+  /// since no key ever leaves its lane.
   std::vector<Route> routes;
+  std::uint32_t lane_count = 0;
 };
 
 /// Ends the latest start's route at `next_sequence`, and removes the routes whose messages are all

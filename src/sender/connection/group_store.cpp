@@ -5,6 +5,12 @@
 
 namespace pullwire {
 
+void GroupStore::set_members(const std::vector<ReceiverEndpoint*>& members) {
+  members_ = {members.begin(), members.end()};
+  refusing_members_.clear();
+  is_second_round_ = false;
+}
+
 void GroupStore::add_recovered_id(const UniqueId& id, bool is_report_only) {
   if (is_report_only && ignores_report_only_ids_) {
     return;
@@ -16,23 +22,23 @@ void GroupStore::add_recovered_id(const UniqueId& id, bool is_report_only) {
   });
 }
 
-bool GroupStore::accept_member(const std::string& member_name, const UniqueId& id) {
+bool GroupStore::accept_member(const ReceiverEndpoint& member, const UniqueId& id) {
   if (id_.value_or(id) != id) {
     return false;
   }
   id_ = id;
-  refusing_members_.erase(member_name);
+  refusing_members_.erase(&member);
   is_second_round_ = false;
   return true;
 }
 
-void GroupStore::record_mismatch(const std::string& member_name,
+void GroupStore::record_mismatch(const ReceiverEndpoint& member,
                                  const std::optional<UniqueId>& required_id) {
-  if (!id_ || required_id != id_) {
+  if (!id_ || required_id != id_ || !members_.contains(&member)) {
     return;
   }
-  refusing_members_.insert(member_name);
-  if (refusing_members_.size() < member_count_) {
+  refusing_members_.insert(&member);
+  if (refusing_members_.size() < members_.size()) {
     return;
   }
   refusing_members_.clear();

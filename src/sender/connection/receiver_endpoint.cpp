@@ -86,6 +86,12 @@ bool ReceiverEndpoint::has_tcp_uplinks() const {
       context_.uplinks, [](const auto& uplink) { return uplink && uplink->config.get_tcp_state; });
 }
 
+void ReceiverEndpoint::request_addresses() const {
+  if (context_.resolver != nullptr) {
+    context_.resolver->request_addresses(receiver_);
+  }
+}
+
 void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
   have_addresses_changed_ |= std::exchange(addresses_, addresses) != addresses;
 }
@@ -108,6 +114,9 @@ void ReceiverEndpoint::restart_handshake(Instant now) {
 }
 
 void ReceiverEndpoint::add_attachment(Attachment& attachment) {
+  if (!session_ && attachments_.empty()) {
+    request_addresses();
+  }
   attachments_.push_back(&attachment);
 }
 
@@ -125,7 +134,9 @@ void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const
   }
   attachment.connection = nullptr;
   attachment.error = error;
-  has_failed_attach_ |= !attachment.reply;
+  if (!attachment.reply) {
+    request_addresses();
+  }
   std::erase(attachments_, &attachment);
   detach_time_ = now;
   has_change_ = true;
@@ -479,11 +490,11 @@ void ReceiverEndpoint::close(Instant now, TransmitQueue& output) {
 }
 
 std::optional<std::size_t> select_failover_target(std::span<ReceiverEndpoint* const> endpoints,
-                                                  std::size_t own_index, std::size_t first_index) {
+                                                  std::size_t own_index) {
   enum class Health : std::uint8_t { failed_store, doubtful, good };
   std::optional<std::size_t> best_index;
   Health best_health = Health::failed_store;
-  for (std::size_t index = first_index; index < endpoints.size(); ++index) {
+  for (std::size_t index = 0; index < endpoints.size(); ++index) {
     const ReceiverEndpoint& endpoint = *endpoints[index];
     const SenderSession* session = endpoint.get_session();
     if (index == own_index || session == nullptr || !session->is_answering()) {

@@ -23,6 +23,8 @@ class ReceiverEndpoint {
   const ResolvedReceiver& get_receiver() const { return receiver_; }
   /// Returns whether the addresses may lead to more than one running receiver.
   bool has_several_hosts() const;
+  /// Asks for a lookup of the receiver's host names.
+  void request_addresses() const;
   void set_addresses(const std::vector<Address>& addresses);
   /// Follows a change of the uplinks, addresses or credentials.
   void update_routes(Instant now);
@@ -48,8 +50,6 @@ class ReceiverEndpoint {
   /// Returns, once, whether an attachment has got a reply or has ended, or the session has fallen
   /// silent.
   bool take_change_flag() { return std::exchange(has_change_, false); }
-  /// Returns, once, whether an attachment has ended without a reply.
-  bool take_failure_flag() { return std::exchange(has_failed_attach_, false); }
 
   /// Returns whether a connection has asked for something that the next `poll_transmit` does.
   bool has_request() const {
@@ -98,7 +98,6 @@ class ReceiverEndpoint {
   bool have_addresses_changed_ = false;
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
-  bool has_failed_attach_ = false;
   bool has_had_session_ = false;
   /// Whether the latest handshake was refused, other than over a backup uplink.
   bool was_refused_ = false;
@@ -124,9 +123,8 @@ class ReceiverEndpoint {
 
 /// Returns the index of the answering receiver that should replace the one at `own_index`: the
 /// first with a working store, no lasting wait and another connection of this sender; otherwise the
-/// first with a working store; otherwise the first. Indexes below `first_index` are excluded.
+/// first with a working store; otherwise the first.
 std::optional<std::size_t> select_failover_target(std::span<ReceiverEndpoint* const> endpoints,
-                                                  std::size_t own_index,
-                                                  std::size_t first_index = 0);
+                                                  std::size_t own_index);
 
 }  // namespace pullwire

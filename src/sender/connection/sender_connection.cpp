@@ -42,7 +42,7 @@ SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uin
     : context_(context),
       endpoints_(std::move(endpoints)),
       is_diagnostic_(config.is_diagnostic),
-      has_primary_(config.has_primary),
+      is_removed_(config.is_removed),
       is_report_only_(index == OutboxWriter::kReportOnlyConnection),
       ledger_(now, context, index, config, std::move(recovered)),
       history_(now, context, ledger_, get_name()),
@@ -51,9 +51,9 @@ SenderConnection::SenderConnection(Instant now, SenderContext& context, std::uin
       failover_time_(now + kFailoverQuietTime),
       extension_use_time_(now),
       policy_(context.random, hash_name(context.sender_name + get_name())),
-      store_failover_(endpoints_, has_primary_ ? 0 : 1, context.random,
+      store_failover_(endpoints_, context.random,
                       [this](Instant time, std::optional<Attachment>& probe, std::size_t target) {
-                        start_attachment(time, probe, target, true);
+                        start_attachment(time, probe, *endpoints_[target], true);
                       }) {
   context.is_diagnostic |= is_diagnostic_;
   if (ledger_.count_pending_messages() != 0) {
@@ -67,7 +67,7 @@ Duration SenderConnection::draw_jitter(Duration maximum) {
 }
 
 bool SenderConnection::has_alternatives() const {
-  return endpoints_.size() > 1 || endpoints_[0]->has_several_hosts();
+  return endpoints_.size() > 1 || is_ranked() || is_removed_ || endpoints_[0]->has_several_hosts();
 }
 
 std::optional<std::size_t> SenderConnection::find_open_alternative() const {
@@ -81,11 +81,49 @@ std::optional<std::size_t> SenderConnection::find_open_alternative() const {
 }
 
 void SenderConnection::select_next_receiver() {
-  receiver_index_ =
-      std::max<std::size_t>((receiver_index_ + 1) % endpoints_.size(), has_primary_ ? 0 : 1);
+  receiver_index_ = (receiver_index_ + 1) % endpoints_.size();
+}
+
+void SenderConnection::set_ranking(Instant now, const Ranking& ranking) {
+  // Lane 0 has the candidates of all other lanes.
+  store_failover_.set_probing(list_observer_ != nullptr ? StoreFailover::Probing::sparing
+                                                        : StoreFailover::Probing::none);
+  if (active_count_ == ranking.active_count &&
+      std::ranges::equal(std::span(endpoints_).first(candidate_count_), ranking.endpoints)) {
+    return;
+  }
+  store_failover_.stop_search(now);
+  stop_return_probe(now, {ErrorCode::closed});
+  const std::vector<ReceiverEndpoint*> former_endpoints =
+      std::exchange(endpoints_, ranking.endpoints);
+  candidate_count_ = endpoints_.size();
+  active_count_ = ranking.active_count;
+  const auto keep_receiver = [&](std::size_t former_index) {
+    const auto index = static_cast<std::size_t>(
+        std::ranges::find(endpoints_, former_endpoints[former_index]) - endpoints_.begin());
+    if (index == endpoints_.size()) {
+      endpoints_.push_back(former_endpoints[former_index]);
+    }
+    return index;
+  };
+  receiver_index_ = attachment_ ? keep_receiver(receiver_index_) : 0;
+  target_index_ = state_ == State::draining ? keep_receiver(target_index_) : 0;
+  primary_error_code_.reset();
+  policy_.forget_move();
+  policy_.reset_return_backoff();
+  policy_.postpone_return(now);
+}
+
+void SenderConnection::stop_return_probe(Instant now, const Error& error) {
+  if (return_probe_) {
+    endpoints_[return_index_]->remove_attachment(now, *return_probe_, error);
+    return_probe_.reset();
+  }
+  return_index_ = 0;
 }
 
 void SenderConnection::stop_attaching(Instant now) {
+  stop_return_probe(now, {ErrorCode::closed});
   store_failover_.stop_search(now);
   if (attachment_) {
     detach_from_receiver(now, {ErrorCode::closed, "the sender opens the connection again"});
@@ -93,9 +131,10 @@ void SenderConnection::stop_attaching(Instant now) {
 }
 
 void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& attachment,
-                                        std::size_t index, bool is_diagnostic) {
-  const bool is_return = index != receiver_index_;
-  const auto make_request = [this, index, is_diagnostic, is_return] {
+                                        ReceiverEndpoint& endpoint, bool is_diagnostic) {
+  const bool is_return = &endpoint != endpoints_[receiver_index_];
+  const bool is_primary = &endpoint == endpoints_[0];
+  const auto make_request = [this, is_primary, is_diagnostic, is_return] {
     AttachRequest request = history_.make_request(is_diagnostic);
     request.has_alternatives = has_alternatives();
     request.instance_id = instance_id_;
@@ -103,7 +142,7 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
     // lost receipts.
     if (group_store_ != nullptr) {
       request.required_store_id = group_store_->get_id();
-    } else if (index != 0 || is_return) {
+    } else if (!is_primary || is_return) {
       request.required_store_id = ledger_.get_store_id();
     }
     if (!is_return) {
@@ -114,10 +153,7 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
     }
     return encode_attach_request(request);
   };
-  // The time allowed for each of several receivers grows with every round, to reach distant ones.
-  const auto round = static_cast<std::int64_t>(failure_count_ / endpoints_.size());
-  const Duration rotation_timeout = std::min(
-      kResponseTimeout, std::max(kFailoverSilence, 3 * last_round_trip_time_) * (1 + round));
+  const Duration rotation_timeout = get_rotation_timeout(failure_count_ / endpoints_.size());
   attachment = {
       .make_request = make_request,
       .ledger = is_diagnostic ? nullptr : &ledger_,
@@ -125,7 +161,19 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
       .start_time = now,
       .response_timeout = endpoints_.size() > 1 && !is_return ? rotation_timeout : kResponseTimeout,
       .has_other_receivers = endpoints_.size() > 1};
-  endpoints_[index]->add_attachment(*attachment);
+  endpoint.add_attachment(*attachment);
+}
+
+Duration SenderConnection::get_rotation_timeout(std::size_t round) const {
+  // It grows with every round, to reach distant receivers.
+  return std::min(kResponseTimeout, std::max(kFailoverSilence, 3 * last_round_trip_time_) *
+                                        static_cast<std::int64_t>(1 + round));
+}
+
+void SenderConnection::start_probe(Instant now, std::optional<Attachment>& probe,
+                                   ReceiverEndpoint& endpoint, std::size_t round) {
+  start_attachment(now, probe, endpoint, true);
+  probe->response_timeout = get_rotation_timeout(round);
 }
 
 Instant SenderConnection::update_state(Instant now) {
@@ -173,12 +221,16 @@ Instant SenderConnection::update_state(Instant now) {
       store_failover_.stop_search(now);
       refused_attach_time_.reset();
     }
+    if (receiver_index_ < candidate_count_ && endpoints_.size() > candidate_count_) {
+      store_failover_.stop_search(now);
+      endpoints_.resize(candidate_count_);
+    }
   }
-  if (!attachment_ && !ledger_.is_stream_synced()) {
+  if (!attachment_ && (!ledger_.is_stream_synced() || is_attach_deferred_)) {
     return kNever;
   }
   if (!attachment_ && now >= attach_time_) {
-    start_attachment(now, attachment_, receiver_index_, is_diagnostic_);
+    start_attachment(now, attachment_, *endpoints_[receiver_index_], is_diagnostic_);
   }
   return attachment_ ? std::min(deadline, check_return(now)) : attach_time_;
 }
@@ -198,7 +250,7 @@ void SenderConnection::report_refused_return(const Error& error) {
   const bool is_absent = error.code == ErrorCode::timeout || error.code == ErrorCode::network ||
                          error.code == ErrorCode::closed;
   if (!is_absent && error.code != primary_error_code_) {
-    report_event(EventKind::connect_failed, 0, error);
+    report_event(EventKind::connect_failed, return_index_, error);
   }
 }
 
@@ -206,7 +258,7 @@ bool SenderConnection::verify_group_store(Instant now) {
   const UniqueId& store_id = attachment_->reply->store_id;
   if (group_store_ == nullptr ||
       (state_ == State::attaching
-           ? group_store_->accept_member(endpoints_[receiver_index_]->get_receiver().name, store_id)
+           ? group_store_->accept_member(*endpoints_[receiver_index_], store_id)
            : group_store_->get_id() == store_id)) {
     return true;
   }
@@ -430,8 +482,7 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
   } else if (error.code == ErrorCode::superseded) {
     history_.skip_attach_numbers(kSupersededAttachNumberStep);
   } else if (error.code == ErrorCode::store_mismatch && group_store_ != nullptr) {
-    group_store_->record_mismatch(endpoints_[receiver_index_]->get_receiver().name,
-                                  required_store_id_);
+    group_store_->record_mismatch(*endpoints_[receiver_index_], required_store_id_);
   }
   if (error.code == ErrorCode::store_unavailable && waits_for_store(now)) {
     // StoreFailover decides whether another receiver is better.
@@ -440,10 +491,11 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
     return;
   }
   const std::size_t round = failure_count_++ / endpoints_.size();
-  if (!was_unanswered || !is_group_member_ || !has_primary_) {
+  if (!was_unanswered || !is_group_member_ || (is_removed_ && !is_ranked())) {
     select_next_receiver();
   } else {
-    // Each member's own connection tries it. If none has an answer, the cause is common to all.
+    // Other connections, or the StandbySession, try the other members. If none has an answer, the
+    // cause is common to all.
     receiver_index_ = select_failover_target(endpoints_, receiver_index_).value_or(0);
   }
   // Only a whole round of failures backs off, so that a bad receiver does not delay a healthy one.
@@ -457,10 +509,7 @@ void SenderConnection::handle_failed_attach(Instant now, const Error& error, boo
 void SenderConnection::handle_detach(Instant now, const Error& error) {
   SendQueue& queue = ledger_.get_queue();
   queue.rewind_to(queue.get_first_sequence());
-  if (return_probe_) {
-    endpoints_[0]->remove_attachment(now, *return_probe_, error);
-    return_probe_.reset();
-  }
+  stop_return_probe(now, error);
   attach_time_ = now;
   if (state_ == State::paused && history_.has_unstored_report() &&
       error.code == ErrorCode::closed) {
@@ -608,7 +657,7 @@ Instant SenderConnection::check_drain(Instant now) {
 }
 
 Instant SenderConnection::check_return(Instant now) {
-  if (receiver_index_ == 0 || !has_primary_ || !is_transmitting()) {
+  if (count_return_targets() == 0 || !is_transmitting()) {
     return kNever;
   }
   const PendingMessages messages = get_pending_messages(now);
@@ -617,15 +666,15 @@ Instant SenderConnection::check_return(Instant now) {
     if (now < return_time) {
       return return_time;
     }
-    start_attachment(now, return_probe_, 0, true);
+    start_attachment(now, return_probe_, *endpoints_[return_index_], true);
   } else if (return_probe_->error) {
     report_refused_return(*return_probe_->error);
     // Probes of a silent receiver are small, and it may be back at any time.
     if (!return_probe_->was_unanswered) {
       policy_.raise_return_backoff();
     }
-    policy_.postpone_return(now);
     return_probe_.reset();
+    postpone_return(now);
     return now;
   } else if (return_probe_->reply) {
     return finish_return_probe(now, messages);
@@ -633,8 +682,14 @@ Instant SenderConnection::check_return(Instant now) {
   return kNever;
 }
 
+void SenderConnection::postpone_return(Instant now) {
+  policy_.postpone_return(now);
+  return_index_ = (return_index_ + 1) % count_return_targets();
+}
+
 Instant SenderConnection::finish_return_probe(Instant now, const PendingMessages& messages) {
-  const FailoverDecision decision = policy_.decide_return(now, messages, list_receiver_states(now));
+  const FailoverDecision decision =
+      policy_.decide_return(now, messages, list_receiver_states(now), return_index_);
   if (decision.action == FailoverDecision::Action::request_reports) {
     if (now >= report_request_time_) {
       report_request_time_ = now + kMaxPollInterval;
@@ -642,11 +697,11 @@ Instant SenderConnection::finish_return_probe(Instant now, const PendingMessages
     }
     return report_request_time_;
   }
-  endpoints_[0]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
+  endpoints_[return_index_]->remove_attachment(now, *return_probe_, {ErrorCode::closed});
   return_probe_.reset();
   if (decision.action == FailoverDecision::Action::stay) {
     policy_.raise_return_backoff(decision.is_primary_slow);
-    policy_.postpone_return(now);
+    postpone_return(now);
   }
   apply_decision(now, decision);
   return now;

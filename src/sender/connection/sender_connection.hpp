@@ -9,6 +9,18 @@
 
 namespace pullwire {
 
+/// The candidates of a lane.
+struct Ranking {
+  std::span<ReceiverEndpoint* const> get_active_endpoints() const {
+    return std::span(endpoints).first(active_count);
+  }
+
+  /// The preferred one first.
+  std::vector<ReceiverEndpoint*> endpoints;
+  /// The candidates after this many are draining members and seeds.
+  std::size_t active_count = 0;
+};
+
 class SenderConnection {
  public:
   /// `endpoints` are those of `config.receivers`, and outlive the connection.
@@ -16,26 +28,25 @@ class SenderConnection {
                    const ConnectionConfig& config, RecoveredConnection recovered,
                    std::vector<ReceiverEndpoint*> endpoints);
 
-  const std::string& get_name() const { return endpoints_[0]->get_receiver().name; }
+  const std::string& get_name() const { return ledger_.get_name(); }
   MessageLedger& get_ledger() { return ledger_; }
   AttachHistory& get_history() { return history_; }
-  ReceiverEndpoint& get_endpoint(std::size_t index) const { return *endpoints_.at(index); }
+  const std::vector<ReceiverEndpoint*>& get_endpoints() const { return endpoints_; }
   /// Returns the endpoint of the attachment, or of the next one.
   ReceiverEndpoint& get_current_endpoint() const { return *endpoints_[receiver_index_]; }
   /// Returns whether it transmits to a working receiver and has no reason to leave it.
   /// `update_state` then neither depends on another endpoint nor changes one.
   bool is_steady() const {
-    return is_transmitting() && (receiver_index_ == 0 || !has_primary_) &&
-           failover_detector_.is_trusted() &&
+    return is_transmitting() && count_return_targets() == 0 && failover_detector_.is_trusted() &&
            !get_current_endpoint().get_store_monitor().has_failed();
   }
   bool is_diagnostic() const { return is_diagnostic_; }
   bool is_report_only() const { return is_report_only_; }
-  /// False for the connection of a group's removed member.
-  bool has_primary() const { return has_primary_; }
+  /// See ConnectionConfig::is_removed.
+  bool is_removed() const { return is_removed_; }
   /// While it is held, it attaches but does not begin to transmit.
   void set_held(bool is_held) { is_held_ = is_held; }
-  /// From now on it counts as connected only at the receiver whose name it has.
+  /// From now on it counts as connected only at its primary, unless it has a ranking.
   void mark_group_member() { is_group_member_ = true; }
   /// Null while it is not attached.
   AttachedConnection* find_attachment() const {
@@ -50,6 +61,21 @@ class SenderConnection {
   void set_group_store(GroupStore& store) { group_store_ = &store; }
   /// From then on each attach asks for the group's member list. Call it before `update_state`.
   void set_member_list_observer(MemberListObserver& observer) { list_observer_ = &observer; }
+
+  /// Replaces its receivers. It keeps its attachment until the rules for a return move it, even at
+  /// a receiver that `ranking` lacks.
+  void set_ranking(Instant now, const Ranking& ranking);
+  /// While it is deferred, it starts no attach.
+  void set_attach_deferred(bool is_deferred) { is_attach_deferred_ = is_deferred; }
+  bool is_attach_deferred() const { return is_attach_deferred_; }
+  /// Returns whether an attach has failed since the latest reply.
+  bool has_failed_attach() const { return failure_count_ != 0; }
+  /// Starts a diagnostic attach in `probe`. `round` counts the earlier attempts at `endpoint`.
+  void start_probe(Instant now, std::optional<Attachment>& probe, ReceiverEndpoint& endpoint,
+                   std::size_t round);
+  /// The sum of the sizes of the messages that this start has accepted.
+  std::uint64_t get_offered_size() const { return offered_size_; }
+  void add_offered_size(std::uint64_t size) { offered_size_ += size; }
 
   /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
   bool acknowledge_reports(Instant now);
@@ -78,9 +104,24 @@ class SenderConnection {
 
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
-  void start_attachment(Instant now, std::optional<Attachment>& attachment, std::size_t index,
-                        bool is_diagnostic);
-  bool is_at_other_member() const { return is_group_member_ && receiver_index_ != 0; }
+  void start_attachment(Instant now, std::optional<Attachment>& attachment,
+                        ReceiverEndpoint& endpoint, bool is_diagnostic);
+  /// Returns the time that each of several receivers gets to answer a handshake.
+  Duration get_rotation_timeout(std::size_t round) const;
+  bool is_ranked() const { return candidate_count_ != 0; }
+  bool is_at_other_member() const {
+    return is_group_member_ && !is_ranked() && (receiver_index_ != 0 || is_removed_);
+  }
+  /// Returns how many of the first receivers it would leave its current one for.
+  std::size_t count_return_targets() const {
+    if (is_ranked() && receiver_index_ >= active_count_) {
+      return receiver_index_;
+    }
+    return receiver_index_ != 0 && (is_ranked() || !is_removed_) ? 1 : 0;
+  }
+  void stop_return_probe(Instant now, const Error& error);
+  /// Starts the backoff after a return that has not happened, and selects the next target.
+  void postpone_return(Instant now);
   /// `index` is that of the receiver that the event concerns.
   void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
   /// Reports why the primary does not take the connection back, unless that is known.
@@ -128,7 +169,13 @@ class SenderConnection {
   bool is_group_member_ = false;
   /// Of the primary's latest reported failure, until the connection is there again.
   std::optional<ErrorCode> primary_error_code_;
-  bool has_primary_;
+  bool is_removed_;
+  /// Of the latest Ranking; 0 without one. `endpoints_` continues with the former candidates that
+  /// the attachment uses.
+  std::size_t candidate_count_ = 0;
+  std::size_t active_count_ = 0;
+  bool is_attach_deferred_ = false;
+  std::uint64_t offered_size_ = 0;
   /// Such a connection raises no `connected` or `disconnected` event.
   bool is_report_only_;
   bool is_held_ = false;
@@ -147,7 +194,7 @@ class SenderConnection {
   UniqueId instance_id_ = context_.instance_id;
 
   /// The receiver of the attachment, or of the next one.
-  std::size_t receiver_index_ = has_primary_ ? 0 : 1;
+  std::size_t receiver_index_ = 0;
   std::optional<Attachment> attachment_;
   State state_ = State::attaching;
   /// When to attach next, while there is no attachment.
@@ -171,8 +218,10 @@ class SenderConnection {
   /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
 
-  /// At a standby: the diagnostic attach that asks whether the primary can take the connection.
+  /// At a standby: the diagnostic attach that asks whether a preferred receiver can take the
+  /// connection, and the index of that receiver or of the next one to ask.
   std::optional<Attachment> return_probe_;
+  std::size_t return_index_ = 0;
   /// When that probe may next ask for a DelayReport.
   Instant report_request_time_;
 

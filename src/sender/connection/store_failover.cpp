@@ -7,8 +7,7 @@ namespace {
 /// notices the end of an outage.
 constexpr Duration kMinAdvantage = 500ms;
 constexpr Duration kMinPollInterval = 50ms;
-/// A single address leads to another host only through a load balancer.
-constexpr Duration kSingleAddressProbeDelay = 5s;
+constexpr Duration kUnpromisingProbeDelay = 5s;
 constexpr Duration kProbeBackoff = 125ms;
 /// The longest backoff keeps an otherwise unused session open.
 constexpr std::uint32_t kMaxProbeExponent = 4;
@@ -30,7 +29,7 @@ StoreFailover::Decision StoreFailover::update_state(Instant now, std::size_t own
                ? Decision{.target_index = own_index}
                : Decision{.deadline = poll_reports(now, own_index, own_index)};
   }
-  return {.deadline = start_next_probe(now, own_index)};
+  return {.deadline = probing_ == Probing::none ? kNever : start_next_probe(now, own_index)};
 }
 
 void StoreFailover::stop_search(Instant now) {
@@ -44,7 +43,7 @@ void StoreFailover::stop_search(Instant now) {
 }
 
 std::optional<std::size_t> StoreFailover::find_candidate(std::size_t own_index) const {
-  const auto index = select_failover_target(endpoints_, own_index, first_index_);
+  const auto index = select_failover_target(endpoints_, own_index);
   return index && !endpoints_[*index]->get_store_monitor().has_failed() ? index : std::nullopt;
 }
 
@@ -79,6 +78,13 @@ Instant StoreFailover::poll_reports(Instant now, std::size_t own_index, std::siz
   return poll_time_;
 }
 
+bool StoreFailover::is_probe_unpromising(std::size_t own_index) const {
+  // A single address leads to another host only through a load balancer.
+  return endpoints_.size() == 1
+             ? !endpoints_[0]->has_several_hosts()
+             : probing_ == Probing::sparing && select_failover_target(endpoints_, own_index);
+}
+
 void StoreFailover::finish_probe(Instant now, std::size_t own_index) {
   if (!probe_ || (!probe_->reply && !probe_->error)) {
     return;
@@ -88,21 +94,20 @@ void StoreFailover::finish_probe(Instant now, std::size_t own_index) {
   }
   endpoints_[probe_index_]->remove_attachment(now, *probe_, {ErrorCode::closed});
   probe_.reset();
-  const bool has_single_address = endpoints_.size() == 1 && !endpoints_[0]->has_several_hosts();
   const Duration backoff =
-      has_single_address ? kSingleAddressProbeDelay
-                         : kProbeBackoff * (1U << std::min(probe_count_ - 1, kMaxProbeExponent));
+      is_probe_unpromising(own_index)
+          ? kUnpromisingProbeDelay
+          : kProbeBackoff * (1U << std::min(probe_count_ - 1, kMaxProbeExponent));
   probe_time_ = now + backoff + from_seconds(to_seconds(backoff) * random_.draw_fraction());
 }
 
 Instant StoreFailover::start_next_probe(Instant now, std::size_t own_index) {
   const ReceiverEndpoint& own = *endpoints_[own_index];
-  const bool has_single_address = endpoints_.size() == 1 && !own.has_several_hosts();
   if (!probe_time_) {
     const double spread = 1 + random_.draw_fraction() / 4;
-    probe_time_ =
-        now + (has_single_address ? from_seconds(to_seconds(kSingleAddressProbeDelay) * spread)
-                                  : Duration());
+    probe_time_ = now + (is_probe_unpromising(own_index)
+                             ? from_seconds(to_seconds(kUnpromisingProbeDelay) * spread)
+                             : Duration());
     probe_index_ = own_index;
   }
   if (probe_ || now < *probe_time_) {
@@ -110,8 +115,8 @@ Instant StoreFailover::start_next_probe(Instant now, std::size_t own_index) {
   }
   for (std::size_t offset = 1; offset <= endpoints_.size(); ++offset) {
     const std::size_t index = (probe_index_ + offset) % endpoints_.size();
-    if (index == own_index ? has_single_address || own.has_several_hosts()
-                           : index >= first_index_ && !endpoints_[index]->has_attachments()) {
+    if (index == own_index ? endpoints_.size() == 1 || own.has_several_hosts()
+                           : !endpoints_[index]->has_attachments()) {
       probe_index_ = index;
       start_probe_(now, probe_, index);
       probe_->needs_handshake = index == own_index;

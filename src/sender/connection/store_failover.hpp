@@ -13,6 +13,15 @@ class StoreFailover {
   /// Starts a diagnostic attach in `probe`, at the receiver with `index`.
   using ProbeStarter =
       std::function<void(Instant now, std::optional<Attachment>& probe, std::size_t index)>;
+  /// When it opens sessions to receivers that it has none to.
+  enum class Probing : std::uint8_t {
+    immediate,
+    /// As `immediate`, but seldom while another session reports a failure too. Otherwise an outage
+    /// of the database would start a handshake from each sender to each member.
+    sparing,
+    /// Another connection with the same receivers opens them.
+    none,
+  };
   struct Decision {
     /// The receiver to attach at. The own index means another host behind the own addresses.
     std::optional<std::size_t> target_index;
@@ -20,13 +29,12 @@ class StoreFailover {
     Instant deadline = kNever;
   };
 
-  /// `endpoints` outlives it. Those before `first_index` are no targets.
-  StoreFailover(const std::vector<ReceiverEndpoint*>& endpoints, std::size_t first_index,
-                RandomSource& random, ProbeStarter start_probe)
-      : endpoints_(endpoints),
-        first_index_(first_index),
-        random_(random),
-        start_probe_(std::move(start_probe)) {}
+  /// `endpoints` outlives it, and changes only after `stop_search`.
+  StoreFailover(const std::vector<ReceiverEndpoint*>& endpoints, RandomSource& random,
+                ProbeStarter start_probe)
+      : endpoints_(endpoints), random_(random), start_probe_(std::move(start_probe)) {}
+
+  void set_probing(Probing probing) { probing_ = probing; }
 
   /// `own_index` is the receiver at which the connection is attached or attaching.
   Decision update_state(Instant now, std::size_t own_index);
@@ -41,14 +49,16 @@ class StoreFailover {
   Decision compare_stores(Instant now, std::size_t own_index, std::size_t index);
   /// Asks the own receiver and the one with `index` for fresh reports.
   Instant poll_reports(Instant now, std::size_t own_index, std::size_t index);
+  /// Returns whether a probe is so unlikely to find a working store that it waits.
+  bool is_probe_unpromising(std::size_t own_index) const;
   void finish_probe(Instant now, std::size_t own_index);
   /// Probes the receivers that no session tells about, one after another.
   Instant start_next_probe(Instant now, std::size_t own_index);
 
   const std::vector<ReceiverEndpoint*>& endpoints_;
-  std::size_t first_index_;
   RandomSource& random_;
   ProbeStarter start_probe_;
+  Probing probing_ = Probing::immediate;
 
   Instant poll_time_ = Instant::min();
   std::optional<Attachment> probe_;

@@ -63,7 +63,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
                              const ConnectionConfig& config, RecoveredConnection recovered)
     : context_(context),
       connection_index_(connection_index),
-      name_(config.receivers[0].name),
+      name_(config.get_name()),
       budget_(context, connection_index, config.send_buffer),
       backlog_(now, recovered,
                context.outbox_clock.convert_submit_time(now, recovered.backlog.first_submit_time)),

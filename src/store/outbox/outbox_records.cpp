@@ -39,6 +39,7 @@ enum class RecordType : std::uint8_t {
   fingerprints = 27,
   /// `timed_segment` with its saved size. A release that cannot decompress must refuse the journal.
   compressed_segment = 28,
+  member_list = 29,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -73,6 +74,11 @@ Cancellation read_cancellation(ByteReader& body) {
 
 std::string read_text(ByteReader& body) {
   return std::string(body.read_string(SIZE_MAX));
+}
+
+std::vector<std::byte> read_opaque_bytes(ByteReader& body) {
+  const ByteSpan bytes = body.read_bytes(body.read_varint());
+  return {bytes.begin(), bytes.end()};
 }
 
 StoredMessage decode_legacy_message(ByteReader& body) {
@@ -158,10 +164,10 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredReceiptStoreId{body.read_fixed<UniqueId>()};
     case RecordType::legacy_position:
       return LegacyPosition{body.read_varint(kMaxStoredCount), read_optional(body)};
-    case RecordType::attach_state: {
-      const ByteSpan bytes = body.read_bytes(body.read_varint());
-      return StoredAttachState{{bytes.begin(), bytes.end()}};
-    }
+    case RecordType::attach_state:
+      return StoredAttachState{read_opaque_bytes(body)};
+    case RecordType::member_list:
+      return StoredMemberList{read_opaque_bytes(body)};
     case RecordType::names:
       return OutboxNames{read_text(body), read_text(body)};
     case RecordType::message_header:
@@ -332,6 +338,12 @@ void RecordEncoder::add_record(const StoredAttachState& state) {
   records_.write_fixed(RecordType::attach_state);
   records_.write_varint(state.bytes.size());
   records_.copy_bytes(state.bytes);
+}
+
+void RecordEncoder::add_record(const StoredMemberList& list) {
+  records_.write_fixed(RecordType::member_list);
+  records_.write_varint(list.bytes.size());
+  records_.copy_bytes(list.bytes);
 }
 
 void RecordEncoder::add_record(const OutboxNames& names) {

@@ -62,7 +62,7 @@ using DecodedRecord =
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
                  LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-                 StoredFingerprints>;
+                 StoredFingerprints, StoredMemberList>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -89,6 +89,7 @@ class RecordEncoder {
   void add_record(const StoredLastTag& last_tag);
   void add_record(const StoredReceiptStoreId& store);
   void add_record(const StoredAttachState& state);
+  void add_record(const StoredMemberList& list);
   void add_record(const OutboxNames& names);
   void add_record(const StoredDamageReport& report);
   void add_record(const StoredDamagedRanges& damaged);

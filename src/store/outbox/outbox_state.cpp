@@ -340,6 +340,9 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
     encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
   }
   encoder.add_record(StoredAttachState{attach_state_});
+  if (!member_list_.empty()) {
+    encoder.add_record(StoredMemberList{member_list_});
+  }
   if (!damaged_ranges_.empty()) {
     encoder.add_record(StoredDamagedRanges{damaged_ranges_});
   }
@@ -359,10 +362,10 @@ std::uint64_t ConnectionState::estimate_encoded_size() const {
   const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
                                      requested_.size() + expired_.size() + outcomes_.size() +
                                      segments_.size() + residents_.size() + damaged_ranges_.size();
-  return resident_charge_ +
-         2 * (kFixedRecordsSize + kRecordSize * record_count +
-              kBacklogFieldsSize * (segments_.size() + residents_.size()) + reason_bytes_ +
-              attach_state_.size() + fingerprint_copies_.estimate_encoded_size());
+  return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count +
+                                 kBacklogFieldsSize * (segments_.size() + residents_.size()) +
+                                 reason_bytes_ + attach_state_.size() + member_list_.size() +
+                                 fingerprint_copies_.estimate_encoded_size());
 }
 
 RecoveredConnection ConnectionState::export_connection() const {
@@ -375,7 +378,8 @@ RecoveredConnection ConnectionState::export_connection() const {
                                 .attach_state = attach_state_,
                                 .pending_messages = stored.subtract(settled_).subtract(cancelled_),
                                 .cancellations = cancelled_,
-                                .damaged_ranges = damaged_ranges_};
+                                .damaged_ranges = damaged_ranges_,
+                                .member_list = member_list_};
   std::erase_if(recovered.streams,
                 [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
   std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));

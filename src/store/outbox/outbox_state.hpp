@@ -19,6 +19,7 @@ class ConnectionState {
   void apply_record(const StoredLastTag& last_tag) { last_stored_tag_ = last_tag.tag; }
   void apply_record(const StoredReceiptStoreId& store) { receipt_store_id_ = store.id; }
   void apply_record(const StoredAttachState& state) { attach_state_ = state.bytes; }
+  void apply_record(const StoredMemberList& list) { member_list_ = list.bytes; }
   void apply_record(const StoredDamagedRanges& damaged) { damaged_ranges_ = damaged.ranges; }
   void apply_record(const StoredSegment& segment);
   void apply_record(const StoredSettlement& settlement);
@@ -101,6 +102,7 @@ class ConnectionState {
   std::optional<std::uint64_t> last_stored_tag_;
   std::optional<UniqueId> receipt_store_id_;
   std::vector<std::byte> attach_state_;
+  std::vector<std::byte> member_list_;
   IntervalSet settled_;
   IntervalSet cancelled_;
   /// The unsettled sequences of StoredCancelRequests, by cause.

@@ -106,6 +106,12 @@ struct StoredAttachState {
   std::vector<std::byte> bytes;
 };
 
+/// The member list of a group, kept with its lane 0. The outbox does not interpret it. Replaces the
+/// previous one. Unlike the attach state, no later commit restates it.
+struct StoredMemberList {
+  std::vector<std::byte> bytes;
+};
+
 /// The names under which the whole outbox is used. Its record belongs to no connection.
 struct OutboxNames {
   /// Empty in an outbox of log format 1 or 2, until a receiver has accepted an attach.
@@ -147,7 +153,8 @@ struct OutboxRecord {
   std::string connection_name;
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
                StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
-               StoredDamageReport, StoredCancelRequest, StoredDamagedRanges, StoredClock>
+               StoredDamageReport, StoredCancelRequest, StoredDamagedRanges, StoredClock,
+               StoredMemberList>
       change;
 };
 
@@ -181,6 +188,7 @@ struct RecoveredConnection {
   /// No pending message at or above this is known to be unordered.
   std::uint64_t unordered_end = 0;
   StoredBacklog backlog;
+  std::vector<std::byte> member_list;
 };
 
 /// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages

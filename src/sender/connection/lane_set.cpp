@@ -1,0 +1,159 @@
+#include "sender/connection/lane_set.hpp"
+
+#include "sender/connection/group_routing.hpp"
+
+namespace pullwire {
+
+LaneSet::LaneSet(Instant now, SenderContext& context, EndpointTable& endpoints,
+                 const GroupConfig& config, GroupStore& store, SenderConnection& first_lane,
+                 std::span<const std::byte> stored_list)
+    : context_(context),
+      endpoints_(endpoints),
+      config_(config),
+      store_(store),
+      sender_hash_(hash_name(context.sender_name)),
+      width_(now, config.lane_count),
+      standby_(first_lane, context.random) {
+  PW_CHECK(context.resolver != nullptr);
+  if (Result<MemberList> list = decode_member_list(stored_list)) {
+    list_ = std::move(*list);
+  }
+  resolve_members();
+  rank_candidates(now);
+  first_lane.set_member_list_observer(*this);
+}
+
+void LaneSet::add_connection(Instant now, SenderConnection& connection) {
+  connections_.push_back(&connection);
+  set_candidates(now, connections_.size() - 1);
+  defer_attaches();
+}
+
+void LaneSet::handle_member_list(Instant now, MemberList list) {
+  list_ = std::move(list);
+  has_new_list_ = true;
+  if (context_.is_durable) {
+    context_.outbox.add_record(
+        now, OutboxWriter::kNoConnection,
+        {connections_.front()->get_name(), StoredMemberList{encode_member_list(list_)}});
+  }
+}
+
+void LaneSet::resolve_members() {
+  members_.clear();
+  member_endpoints_.clear();
+  for (const GroupMember& member : list_.members) {
+    if (const auto receiver = context_.resolver->parse_receiver({member.name, member.addresses})) {
+      members_.push_back(member);
+      member_endpoints_.push_back(&endpoints_.find_or_create_endpoint(*receiver));
+    } else {
+      context_.events.push_back({.kind = EventKind::connect_failed,
+                                 .peer_name = make_lane_name(config_.name, 0),
+                                 .error = receiver.error(),
+                                 .receiver_name = member.name});
+    }
+  }
+}
+
+void LaneSet::rank_candidates(Instant now) {
+  std::vector<GroupMember> seeds;
+  for (const ResolvedReceiver& seed : config_.members) {
+    seeds.push_back({seed.name});
+  }
+  const auto active_count = static_cast<std::size_t>(
+      std::ranges::count_if(members_, [](const auto& member) { return member.weight != 0; }));
+  rankings_.assign(get_width(), {.active_count = members_.empty() ? seeds.size() : active_count});
+  for (std::uint32_t slot = 0; slot < rankings_.size(); ++slot) {
+    std::vector<ReceiverEndpoint*>& candidates = rankings_[slot].endpoints;
+    const auto add_candidate = [&](ReceiverEndpoint* endpoint) {
+      if (std::ranges::count(candidates, endpoint) == 0) {
+        candidates.push_back(endpoint);
+      }
+    };
+    for (const std::size_t index : rank_members(members_, sender_hash_, slot)) {
+      add_candidate(member_endpoints_[index]);
+    }
+    // A stored list may name only members that are gone.
+    for (const std::size_t index : rank_members(seeds, sender_hash_, slot)) {
+      add_candidate(&endpoints_.find_or_create_endpoint(config_.members[index]));
+    }
+  }
+  store_.set_members(rankings_.front().endpoints);
+  for (std::size_t index = 0; index < connections_.size(); ++index) {
+    set_candidates(now, index);
+  }
+  if (std::ranges::count(rankings_.front().get_active_endpoints(), standby_.get_endpoint()) == 0) {
+    standby_.release_session(now);
+  }
+}
+
+void LaneSet::set_candidates(Instant now, std::size_t connection_index) {
+  const std::size_t slot =
+      connection_index < config_.lane_count ? connection_index % rankings_.size() : 0;
+  connections_[connection_index]->set_ranking(now, rankings_[slot]);
+}
+
+bool LaneSet::defer_attaches() {
+  // Lane 0 supplies the store id, and with it the list on which the other lanes' choice depends.
+  const bool were_deferred = std::exchange(are_attaches_deferred_, !store_.get_id());
+  for (SenderConnection* connection : std::span(connections_).subspan(1)) {
+    connection->set_attach_deferred(are_attaches_deferred_);
+  }
+  return were_deferred && !are_attaches_deferred_;
+}
+
+Instant LaneSet::update_standby(Instant now) {
+  const ReceiverEndpoint* owner = nullptr;
+  std::vector<const ReceiverEndpoint*> targets;
+  bool has_failed = false;
+  for (const SenderConnection* connection : connections_) {
+    if (connection->is_attach_deferred()) {
+      continue;
+    }
+    const ReceiverEndpoint* endpoint = &connection->get_current_endpoint();
+    if (std::ranges::count(targets, endpoint) == 0) {
+      targets.push_back(endpoint);
+    }
+    owner = endpoint->get_session() != nullptr ? endpoint : owner;
+    has_failed |= connection->has_failed_attach();
+  }
+  if (owner != nullptr && targets.size() > 1) {
+    standby_.release_session(now);
+    return kNever;
+  }
+  if (owner == nullptr && !has_failed) {
+    return kNever;
+  }
+  std::vector<ReceiverEndpoint*> candidates = rankings_.front().endpoints;
+  // A seed may be the owner under another address.
+  std::erase_if(candidates, [&](const ReceiverEndpoint* endpoint) {
+    return owner != nullptr
+               ? endpoint->get_receiver().name == owner->get_receiver().name
+               : std::ranges::count(targets, endpoint) != 0 && endpoint != standby_.get_endpoint();
+  });
+  return standby_.keep_session(now, candidates, owner == nullptr);
+}
+
+Instant LaneSet::update_state(Instant now, bool is_full_poll) {
+  // Each change of an attachment causes a full poll.
+  if (!is_full_poll && !has_new_list_ && now < deadline_) {
+    return deadline_;
+  }
+  std::uint64_t offered_size = 0;
+  for (const SenderConnection* lane : std::span(connections_).first(config_.lane_count)) {
+    offered_size += lane->get_offered_size();
+  }
+  const bool has_new_width = width_.update_value(now, offered_size);
+  const bool has_new_list = std::exchange(has_new_list_, false);
+  if (has_new_list) {
+    resolve_members();
+    has_applied_list_ = true;
+  }
+  if (has_new_list || has_new_width) {
+    rank_candidates(now);
+  }
+  deadline_ = defer_attaches() || has_new_list || has_new_width ? now : update_standby(now);
+  return deadline_;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,64 @@
+#include "sender/connection/tag_ceiling_group.hpp"
+
+namespace pullwire {
+namespace {
+
+/// Covers a failover, and a takeover from a dead instance of the outbox.
+constexpr Duration kMaxHoldTime = 3s;
+
+}  // namespace
+
+void TagCeilingGroup::add_connection(SenderConnection& connection) {
+  connection.set_held(is_holding_ && connection.get_history().flags_resubmissions());
+  connections_.push_back(&connection);
+}
+
+void TagCeilingGroup::add_possible_connection(SenderConnection& connection) {
+  if (std::ranges::count(connections_, &connection) == 0 &&
+      std::ranges::count(possible_connections_, &connection) == 0) {
+    possible_connections_.push_back(&connection);
+  }
+}
+
+void TagCeilingGroup::remove_connection(const SenderConnection& connection) {
+  if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) != 0) {
+    reply_count_ = 0;
+  }
+}
+
+Instant TagCeilingGroup::update_state(Instant now) {
+  const std::size_t connection_count = connections_.size() + possible_connections_.size();
+  if (!connections_.front()->get_history().flags_resubmissions() ||
+      reply_count_ == connection_count) {
+    return kNever;
+  }
+  std::size_t reply_count = 0;
+  std::optional<std::uint64_t> ceiling = missing_tag_;
+  for (SenderConnection* connection : possible_connections_) {
+    reply_count += connection->get_history().has_attached() ? 1 : 0;
+    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
+  }
+  for (SenderConnection* connection : connections_) {
+    reply_count += connection->get_history().has_reply() ? 1 : 0;
+    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
+  }
+  const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
+  const bool is_complete = reply_count == connection_count;
+  if (has_new_reply) {
+    hold_deadline_ = std::min(hold_deadline_, now + kMaxHoldTime);
+  }
+  if (is_holding_ ? !is_complete && now < hold_deadline_ : !has_new_reply) {
+    return is_holding_ ? hold_deadline_ : kNever;
+  }
+  is_holding_ = false;
+  for (SenderConnection* connection : connections_) {
+    connection->get_history().raise_tag_ceiling(now, ceiling);
+    if (!is_complete && connection->get_history().has_reply()) {
+      connection->get_ledger().flag_tags_through(UINT64_MAX);
+    }
+    connection->set_held(false);
+  }
+  return now;
+}
+
+}  // namespace pullwire
