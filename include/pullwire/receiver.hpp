@@ -106,8 +106,11 @@ class PULLWIRE_API Message {
   const MessageId& id() const;
   /// The name in the sender's verified certificate.
   const std::string& sender_name() const;
-  /// The name of the sender's connection: that of its primary receiver.
+  /// The name of the sender's connection: that of its primary receiver, or of a group's lane. For
+  /// Priority::high it is the name of the connection or the group, followed by "/urgent".
   const std::string& connection_name() const;
+  /// The sender's `SendOptions::priority`.
+  Priority priority() const;
   std::uint64_t tag() const;
   /// Returns a copy of the sender's `SendOptions::headers`.
   std::vector<Header> headers() const;

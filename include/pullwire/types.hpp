@@ -109,6 +109,11 @@ enum class Cancellation : std::uint8_t { none = 0, requested = 1, expired = 2 };
 
 PULLWIRE_API std::string_view to_string(Cancellation cancellation);
 
+/// See SendOptions::priority.
+enum class Priority : std::uint8_t { normal, high };
+
+PULLWIRE_API std::string_view to_string(Priority priority);
+
 /// Immutable bytes that `owner` keeps alive.
 struct SharedPayload {
   std::span<const std::byte> bytes;
@@ -166,6 +171,9 @@ struct Event {
   /// Sender: the primary, standby or member that a `connected`, `failed_over`, `disconnected` or
   /// `connect_failed` concerns. `peer_name` is the connection's name.
   std::string receiver_name;
+  /// The class of the messages that the event concerns. Each class has its own `writable`, and its
+  /// own rollback reports, whose `settled_tags` say nothing about the other class.
+  Priority priority = Priority::normal;
 };
 
 }  // namespace pullwire

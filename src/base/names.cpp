@@ -25,6 +25,11 @@ std::string_view to_string(Cancellation cancellation) {
   return kNames.at(static_cast<std::size_t>(cancellation));
 }
 
+std::string_view to_string(Priority priority) {
+  static constexpr std::array kNames = {"normal", "high"};
+  return kNames.at(static_cast<std::size_t>(priority));
+}
+
 std::string_view to_string(EventKind kind) {
   static constexpr std::array kNames = {
       "connected",     "disconnected",     "connect_failed",    "writable",

@@ -55,15 +55,21 @@ bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {
 }
 
 bool MemoryLedger::try_reserve_unscheduled(std::uint64_t bytes) {
-  return try_reserve(bytes, get_max_reservation());
+  return try_reserve(bytes, get_max_reservation() + get_urgent_reserve());
 }
 
 bool MemoryLedger::try_reserve_scheduled(std::uint64_t bytes) {
-  return reserved_ < admission_limit_ && try_reserve(bytes, 0);
+  return reserved_ < admission_limit_ && try_reserve(bytes, get_urgent_reserve());
+}
+
+bool MemoryLedger::try_reserve_urgent(std::uint64_t bytes, bool is_next) {
+  return is_next ? try_reserve(bytes, bytes <= kTurnBytes ? 0 : get_urgent_reserve())
+                 : try_reserve_unscheduled(bytes);
 }
 
 bool MemoryLedger::try_reserve_starved(std::uint64_t bytes) {
-  if (starved_allowance_ == 0 || is_exhausted_for(bytes) || !try_reserve(bytes, 0)) {
+  if (starved_allowance_ == 0 || is_exhausted_for(bytes) ||
+      !try_reserve(bytes, get_urgent_reserve())) {
     return false;
   }
   starved_allowance_ -= std::min(starved_allowance_, bytes);

@@ -59,13 +59,20 @@ class MemoryLedger {
 
   /// Returns whether `try_reserve_scheduled` would succeed now.
   bool has_scheduled_room(std::uint64_t bytes) const {
-    return !is_paused_ && reserved_ < admission_limit_ && fits_budget(reserved_, bytes) &&
+    return !is_paused_ && reserved_ < admission_limit_ &&
+           fits_budget(reserved_, bytes + get_urgent_reserve()) &&
            reserved_ + bytes <= resident_limit_;
   }
 
   bool try_reserve_unscheduled(std::uint64_t bytes);
   /// For messages that are next in their session's order.
   bool try_reserve_scheduled(std::uint64_t bytes);
+  /// For a message with Priority::high, whatever the application's lag. Only such a message can use
+  /// the urgent reserve, and only if `is_next` in its connection's order and at most kTurnBytes.
+  bool try_reserve_urgent(std::uint64_t bytes, bool is_next);
+  /// These count the attached urgent lanes.
+  void add_urgent_lane() { ++urgent_lane_count_; }
+  void remove_urgent_lane() { --urgent_lane_count_; }
   /// Returns the mask of the partitions whose workers have no messages while the admission is
   /// limited because other workers lag. They have an allowance beyond that limit.
   std::uint64_t get_starved_partitions() const {
@@ -101,7 +108,7 @@ class MemoryLedger {
   /// Returns whether the slow transfers alone leave no room for the faster `request`.
   bool is_excluded_by_slow_pool(const MemoryRequest& request) const {
     return request.transfer_class != TransferClass::slow &&
-           pools_.get_bytes(TransferClass::slow) + request.bytes > budget_;
+           pools_.get_bytes(TransferClass::slow) + request.bytes + get_urgent_reserve() > budget_;
   }
   /// Returns whether both requests are slow, and the slow pool takes only one of them at a time.
   bool are_mutually_exclusive(const MemoryRequest& first, const MemoryRequest& second) const {
@@ -185,11 +192,19 @@ class MemoryLedger {
   bool fits_budget(std::uint64_t reserved, std::uint64_t bytes) const {
     return reserved + bytes <= budget_ || (reserved == 0 && bytes <= get_max_reservation());
   }
+  /// Returns the part of the budget that the normal class leaves free. A budget that would lose a
+  /// noticeable part of its largest messages to it has none until an urgent lane attaches.
+  std::uint64_t get_urgent_reserve() const {
+    const std::uint64_t budget = budget_;
+    return urgent_lane_count_ != 0 || budget >= 16 * max_charge_
+               ? std::min(budget / 64, budget - std::min(budget, get_max_reservation()))
+               : 0;
+  }
   bool try_reserve(std::uint64_t bytes, std::uint64_t headroom);
   /// Slow transfers leave room for a faster sender's largest message. If that is over a quarter of
   /// the budget, they would hold each other up, so they do it only once the room has been needed.
   bool fits_slow_pool(std::uint64_t pool_bytes, std::uint64_t bytes) const {
-    return pool_bytes == 0 || pool_bytes + bytes + max_charge_ <= budget_ ||
+    return pool_bytes == 0 || pool_bytes + bytes + max_charge_ + get_urgent_reserve() <= budget_ ||
            (4 * max_charge_ > budget_ && !is_slow_pool_contended_);
   }
 
@@ -200,6 +215,7 @@ class MemoryLedger {
   std::atomic<bool> is_paused_ = false;
   std::atomic<std::uint64_t> reserved_ = 0;
   std::atomic<std::uint64_t> peak_ = 0;
+  std::atomic<std::uint64_t> urgent_lane_count_ = 0;
   TransferPools pools_;
   /// Whether the slow pool has excluded a faster request since it was last idle.
   std::atomic<bool> is_slow_pool_contended_ = false;

@@ -39,6 +39,11 @@ struct SenderRecord {
   /// All memory that its messages hold, and the part for those not yet in the delivery queue.
   std::uint64_t reserved_bytes = 0;
   std::uint64_t incomplete_bytes = 0;
+  /// The part of `reserved_bytes` for Priority::high.
+  std::uint64_t urgent_bytes = 0;
+  /// The turn costs of the urgent messages that were admitted ahead of its turns, and that no turn
+  /// has paid for yet.
+  std::uint64_t urgent_debt = 0;
   std::uint64_t admission_count = 0;
   /// Oldest first.
   std::vector<LimitWaiter> limit_waiters;
@@ -70,8 +75,9 @@ struct SenderRecord {
            used_bytes + charge <= policy.memory_quota;
   }
 
-  void release_memory(std::uint64_t admission_index, std::uint64_t charge) {
+  void release_memory(std::uint64_t admission_index, std::uint64_t charge, Priority priority) {
     reserved_bytes -= charge;
+    urgent_bytes -= priority == Priority::high ? charge : 0;
     for (LimitWaiter& waiter : limit_waiters) {
       waiter.older_bytes -= admission_index < waiter.admission_count ? charge : 0;
       waiter.has_progress = true;

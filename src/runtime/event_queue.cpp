@@ -74,7 +74,8 @@ void EventQueue::push_event(Event event) {
     state_events_.push_back({next_position_++, std::move(event)});
     return;
   }
-  const auto [entry, is_new] = merged_events_.try_emplace({event.kind, event.peer_name});
+  const auto [entry, is_new] =
+      merged_events_.try_emplace({event.kind, event.peer_name, event.priority});
   if (is_new) {
     entry->second = {next_position_++, std::move(event)};
   } else {

@@ -14,7 +14,7 @@ inline constexpr std::size_t kMaxStateEventCount = 4096;
 
 /// Beyond kMaxStateEventCount, the oldest state event is dropped. An event that the application
 /// must act on (`writable`, `stored`, `receipts_lost`, `outbox_behind`) is never dropped, but is
-/// merged with a queued one of the same kind and peer. Not thread-safe.
+/// merged with a queued one of the same kind, peer and priority. Not thread-safe.
 class EventQueue {
  public:
   void push_event(Event event);
@@ -39,7 +39,7 @@ class EventQueue {
   HealthStatistics health_;
   std::uint64_t failing_storage_count_ = 0;
   std::deque<Entry> state_events_;
-  std::map<std::pair<EventKind, std::string>, Entry> merged_events_;
+  std::map<std::tuple<EventKind, std::string, Priority>, Entry> merged_events_;
   std::uint64_t next_position_ = 0;
   bool has_unseen_event_ = false;
 };

@@ -53,7 +53,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(SharedPayload), 32U);
   EXPECT_EQ(sizeof(StreamRange), 32U);
   EXPECT_EQ(sizeof(SettledTags), 56U);
-  EXPECT_EQ(sizeof(Event), 168U);
+  EXPECT_EQ(sizeof(Event), 176U);
 }
 
 }  // namespace

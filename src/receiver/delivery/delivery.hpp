@@ -14,6 +14,7 @@
 #include "store/receipts/tag_ranges.hpp"
 #include "wire/headers.hpp"
 #include "wire/message_fingerprint.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 
@@ -29,6 +30,7 @@ struct DeliverySource {
   const ConnectionKey key;
   const Ownership ownership;
   const std::uint32_t shard_index = 0;
+  const Priority priority = get_connection_priority(key.connection_name);
   /// Until when the sender cannot have moved to a receiver with another store.
   std::atomic<Instant> lease_expiry = kNever;
   /// The same for a sender without alternatives, whose `lease_expiry` is kNever.

@@ -33,6 +33,8 @@ constexpr Duration kExcessQueueTime = 1750ms;
 constexpr Duration kKeptQueueTime = 250ms;
 /// A sender that is excluded is reported at each check of its shard.
 constexpr Duration kExclusionReportLifetime = 250ms;
+/// If batches take longer, urgent messages get their own, since a batch commits as a whole.
+constexpr Duration kMaxSharedBatchTime = 20ms;
 
 Event make_failing_event(const Delivery& delivery) {
   const MessageId& id = delivery.id;
@@ -102,6 +104,9 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
                                       std::min(request.concurrent_count, kMaxCheckedCount),
                                   kMaxCheckedCount)
                        : request.max_count;
+  if (const auto batch_time = std::exchange(partition.batch_time, std::nullopt)) {
+    partition.has_slow_batches = now > *batch_time + kMaxSharedBatchTime;
+  }
   do {
     DeliveryList due;
     retries.take_due(now, due);
@@ -111,7 +116,8 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
       partition.is_retry_turn = false;
     }
     merge_ready(partition, std::move(due));
-    partition.ready.select_deliveries(selected_count, request.sender_limits);
+    partition.ready.select_deliveries(selected_count, request.sender_limits,
+                                      partition.has_slow_batches);
     pop_ready(now, request, handed);
   } while (handed.empty() && partition.ready.get_selection().empty() && request.max_count != 0 &&
            (!partition.ready.empty() || retries.has_due_retry()));
@@ -176,6 +182,9 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
   }
   if (!handed.empty()) {
     partition.used_check_round = partition.check_round;
+    if (handed.back()->source->priority == Priority::normal) {
+      partition.batch_time = now;
+    }
   }
   memory_.count_fetched(bytes, handed.size() - initial_count);
   publish_state();

@@ -160,6 +160,10 @@ class DeliveryQueue {
     /// When the latest check began; after a failure, when the next one may.
     Instant check_time = Instant::min();
     Duration check_suspended_time{};
+    /// When a batch with normal messages was handed over, until the next call.
+    std::optional<Instant> batch_time;
+    /// Whether the application needed long for the latest such batch.
+    bool has_slow_batches = false;
   };
 
   bool needs_ownership_check(const Delivery& delivery) const;

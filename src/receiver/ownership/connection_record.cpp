@@ -426,7 +426,7 @@ void ConnectionRecord::discard_delivery(std::unique_ptr<Delivery> delivery) {
 void ConnectionRecord::free_delivery(std::unique_ptr<Delivery> delivery,
                                      std::uint64_t kept_charge) {
   const std::uint64_t charge = delivery->get_charge();
-  sender_.release_memory(delivery->admission_index, charge);
+  sender_.release_memory(delivery->admission_index, charge, source_.priority);
   sender_.passing_bytes -= delivery->has_passed_waiter ? charge : 0;
   --context_.unsettled_count;
   --delivery_count_;

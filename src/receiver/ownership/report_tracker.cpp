@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "base/storage_health.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 namespace {
@@ -43,7 +44,8 @@ void ReportTracker::add_report(Instant now, const ConnectionKey& key, EventKind 
     events_.push_back({.kind = kind,
                        .peer_name = key.sender_name,
                        .ranges = report->lost_ranges,
-                       .settled_tags = report->settled_tags});
+                       .settled_tags = report->settled_tags,
+                       .priority = get_connection_priority(key.connection_name)});
     // A report that an earlier release stored has only the size of a list to show this.
     const auto is_full = [](const SettledTags& tags) {
       return tags.later_tags.size() == kMaxLaterTags;

@@ -12,6 +12,8 @@ constexpr std::uint32_t kMaxStallCount = 3;
 /// Less credit than this says nothing about a sender: a few packets may be lost or in flight.
 constexpr std::uint64_t kMinJudgedCredit = 16_KiB;
 constexpr Duration kInitialDrainTimeout = 1s;
+/// A sender repays each whole turn, and has a second one for its urgent messages meanwhile.
+constexpr std::uint64_t kMaxUrgentDebtTurns = 2;
 
 }  // namespace
 
@@ -21,7 +23,18 @@ Admission::Admission(Instant now, ShardContext& context, SenderRecord& sender,
       sender_(sender),
       reassembly_(reassembly),
       closed_time_(now - 2 * kMaxRoundTripTime),
-      progress_time_(now) {}
+      progress_time_(now) {
+  if (get_priority() == Priority::high) {
+    context_.memory.add_urgent_lane();
+  }
+}
+
+Admission::~Admission() {
+  remove_limit_waiter();
+  if (get_priority() == Priority::high) {
+    context_.memory.remove_urgent_lane();
+  }
+}
 
 bool Admission::is_suspended() const {
   return context_.is_draining || reassembly_.get_record().is_held() || sender_.policy.paused;
@@ -29,10 +42,63 @@ bool Admission::is_suspended() const {
 
 bool Admission::should_open() const {
   const std::uint64_t quota = sender_.policy.memory_quota;
-  return context_.budget_state.is_memory_open && !is_suspended() && !sender_.has_excess_entries &&
-         echoed_epoch_ == epoch_ && (quota == 0 || sender_.reserved_bytes <= quota / 2) &&
-         sender_.incomplete_bytes <= context_.memory.get_incomplete_limit() / 2 &&
-         waiting_sizes_.empty() && reassembly_.get_admitted_sequence() >= reopening_sequence_;
+  const bool has_room = context_.budget_state.is_memory_open &&
+                        (quota == 0 || sender_.reserved_bytes <= quota / 2) &&
+                        sender_.incomplete_bytes <= context_.memory.get_incomplete_limit() / 2;
+  return (has_room || may_admit_out_of_turn(get_memory_charge(0))) && !is_suspended() &&
+         !sender_.has_excess_entries && echoed_epoch_ == epoch_ && waiting_sizes_.empty() &&
+         reassembly_.get_admitted_sequence() >= reopening_sequence_;
+}
+
+bool Admission::is_urgent_admission_free(std::uint64_t charge) const {
+  return sender_.urgent_bytes + charge <= kTurnBytes && context_.memory.get_queued_bytes() == 0;
+}
+
+bool Admission::may_admit_out_of_turn(std::uint64_t charge) const {
+  if (get_priority() == Priority::normal || context_.memory.is_paused() ||
+      (sender_.urgent_debt >= kMaxUrgentDebtTurns * get_turn_size() &&
+       !is_urgent_admission_free(charge))) {
+    return false;
+  }
+  // A small message may exceed the bound on incomplete messages, unless that delays a waiter.
+  const std::uint64_t normal_bytes =
+      sender_.incomplete_bytes - std::min(sender_.incomplete_bytes, sender_.urgent_bytes);
+  const bool delays_waiter =
+      !sender_.limit_waiters.empty() &&
+      normal_bytes + sender_.limit_waiters.front().charge <= context_.memory.get_incomplete_limit();
+  return (charge <= kTurnBytes && sender_.policy.memory_quota == 0 && !delays_waiter) ||
+         fits_sender_limits(charge);
+}
+
+bool Admission::has_pool_room(TransferClass transfer_class, std::uint64_t charge) const {
+  return !context_.budget_state.is_pool_full[transfer_class] &&
+         context_.memory.has_pool_room({charge, transfer_class});
+}
+
+bool Admission::admit_out_of_turn(std::uint64_t sequence, MessageSize size) {
+  const std::uint64_t charge = size.get_charge();
+  if (!may_admit_out_of_turn(charge)) {
+    return false;
+  }
+  const TransferClass transfer_class = classify_message(size);
+  if (!has_pool_room(transfer_class, charge) ||
+      !context_.memory.try_reserve_urgent(charge,
+                                          sequence == reassembly_.get_admitted_sequence())) {
+    return false;
+  }
+  if (!is_urgent_admission_free(charge)) {
+    sender_.urgent_debt += std::min(kTurnBytes, context_.memory.get_turn_cost(charge));
+  }
+  reassembly_.admit_message(sequence, size, transfer_class);
+  return true;
+}
+
+void Admission::admit_waiting_out_of_turn() {
+  for (drop_admitted_entries(); !waiting_sizes_.empty() && !is_suspended() &&
+                                admit_out_of_turn(waiting_sequence_, waiting_sizes_.front());
+       drop_admitted_entries()) {
+    has_unadvertised_admission_ = true;
+  }
 }
 
 bool Admission::fits_sender_limits(std::uint64_t charge) const {
@@ -135,13 +201,17 @@ TransferClass Admission::classify_message(MessageSize size) const {
 }
 
 bool Admission::needs_request() const {
+  if (waiting_sizes_.empty()) {
+    return get_priority() == Priority::high && sender_.urgent_debt >= get_turn_size() &&
+           !is_repayment_requested_ && !requested_class_;
+  }
   // A request is replaced when its sender turns out to be faster than its queue.
-  return !waiting_sizes_.empty() &&
-         (!requested_class_ || classify_message(waiting_sizes_.front()) < *requested_class_);
+  return !requested_class_ || classify_message(waiting_sizes_.front()) < *requested_class_;
 }
 
 void Admission::fill_window(Instant now, ConnectionWindowFrame& window) {
   window.is_open = should_open();
+  has_unadvertised_admission_ = false;
   window.admitted_sequence = reassembly_.get_admitted_sequence();
   window.window_epoch = advertised_epoch_ = epoch_;
   window.revoked_sequence = revoked_sequence_;
@@ -154,7 +224,8 @@ void Admission::fill_window(Instant now, ConnectionWindowFrame& window) {
 }
 
 bool Admission::is_window_outdated() const {
-  return advertised_epoch_ != epoch_ || (should_open() && !is_advertised_open_);
+  return advertised_epoch_ != epoch_ || has_unadvertised_admission_ ||
+         (should_open() && !is_advertised_open_);
 }
 
 void Admission::handle_status(const StatusFrame& status, std::uint64_t window_epoch) {
@@ -201,7 +272,7 @@ void Admission::handle_waiting_list(const WaitingFrame& frame, std::uint64_t end
     }
     waiting_sizes_.push_back(size);
   }
-  drop_admitted_entries();
+  admit_waiting_out_of_turn();
 }
 
 bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
@@ -227,15 +298,22 @@ bool Admission::admit_on_arrival(Instant now, const DataFrame& frame) {
   // Frames that were sent before the sender heard of the closing are still expected.
   const bool is_expected = is_advertised_open_ || now < closed_time_ + 2 * round_trip_time_ + 100ms;
   const TransferClass transfer_class = classify_message(size);
-  if (is_expected && !is_suspended() && fits_sender_limits(charge) &&
-      !context_.budget_state.is_pool_full[transfer_class] &&
-      context_.memory.has_pool_room({charge, transfer_class}) &&
+  if (!is_expected || is_suspended()) {
+    trim_frame();
+    return false;
+  }
+  // The open window of an urgent lane does not mean that memory is plentiful.
+  if ((get_priority() == Priority::normal || context_.budget_state.is_memory_open) &&
+      fits_sender_limits(charge) && has_pool_room(transfer_class, charge) &&
       context_.memory.try_reserve_unscheduled(charge)) {
     reassembly_.admit_message(frame.sequence, size, transfer_class);
     return true;
   }
-  trim_frame();
-  return false;
+  const bool is_admitted = admit_out_of_turn(frame.sequence, size);
+  if (!is_admitted) {
+    trim_frame();
+  }
+  return is_admitted;
 }
 
 bool Admission::admit_complete_message(std::uint64_t sequence,
@@ -268,18 +346,24 @@ void Admission::revoke_from(std::uint64_t sequence) {
 
 MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
   update_limit_waiter(now, receive_time);
-  if (!needs_request() || !is_ready_for_memory(now, receive_time)) {
+  if (!needs_request()) {
+    return {};
+  }
+  const std::uint32_t partition_index = context_.queue.get_partition_index(reassembly_.get_key());
+  if (waiting_sizes_.empty()) {
+    is_repayment_requested_ = true;
+    return {.bytes = get_memory_charge(0), .partition_index = partition_index};
+  }
+  if (!is_ready_for_memory(now, receive_time)) {
     return {};
   }
   const std::uint64_t lead_bytes = get_lead_bytes();
   const std::uint64_t missing_bytes = reassembly_.get_missing_bytes();
-  const std::uint64_t turn_bytes = context_.budget_state.is_memory_open
-                                       ? context_.memory.get_budget() / 16
-                                       : kTurnBytes * sender_.policy.weight;
-  MemoryRequest request{
-      .transfer_class = classify_message(waiting_sizes_.front()),
-      .first_message_bytes = waiting_sizes_.front().get_charge(),
-      .partition_index = context_.queue.get_partition_index(reassembly_.get_key())};
+  const std::uint64_t turn_bytes =
+      context_.budget_state.is_memory_open ? context_.memory.get_budget() / 16 : get_turn_size();
+  MemoryRequest request{.transfer_class = classify_message(waiting_sizes_.front()),
+                        .first_message_bytes = waiting_sizes_.front().get_charge(),
+                        .partition_index = partition_index};
   // A larger message counts as kTurnBytes, so a turn has one such message for each unit of weight.
   std::uint64_t used_turn_bytes = 0;
   std::uint64_t turn_cost = 0;
@@ -303,6 +387,7 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
   request.turn_fraction = std::min(1.0, static_cast<double>(unit_count) / sender_.policy.weight);
   if (request.bytes != 0) {
     requested_class_ = request.transfer_class;
+    is_repayment_requested_ = false;
   }
   return request;
 }
@@ -310,6 +395,9 @@ MemoryRequest Admission::take_request(Instant now, Instant receive_time) {
 std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
                                      const MemoryRequest& grant) {
   requested_class_.reset();
+  if (std::exchange(is_repayment_requested_, false)) {
+    sender_.urgent_debt -= std::min(sender_.urgent_debt, get_turn_size());
+  }
   const bool can_admit = !is_suspended() && !is_silent(now, receive_time);
   std::uint64_t unused_bytes = grant.bytes;
   std::uint64_t admitted_bytes = 0;
@@ -337,6 +425,9 @@ std::uint64_t Admission::apply_grant(Instant now, Instant receive_time,
 }
 
 void Admission::check_progress(Instant now, Instant receive_time, const SessionProgress& session) {
+  if (!is_silent(now, receive_time)) {
+    admit_waiting_out_of_turn();
+  }
   update_limit_waiter(now, receive_time);
   if (requested_class_ && sender_.reserved_bytes == 0) {
     context_.memory.report_excluded_sender(now);

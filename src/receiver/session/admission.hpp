@@ -20,18 +20,24 @@ struct SessionProgress {
 ///
 /// Each message also needs room in the pool of its TransferClass, which follows from its size and
 /// its sender's rate. A sender that turns out slower moves to a slower pool, or is revoked.
+///
+/// The window of an urgent lane stays open while memory is short: its messages are admitted ahead
+/// of their sender's turns, up to two turns, and the sender then gives up as many turns. It
+/// therefore gets no more than its share.
 class Admission {
  public:
   Admission(Instant now, ShardContext& context, SenderRecord& sender, Reassembly& reassembly);
   Admission(const Admission&) = delete;
   Admission& operator=(const Admission&) = delete;
-  ~Admission() { remove_limit_waiter(); }
+  ~Admission();
+
+  Priority get_priority() const { return reassembly_.get_priority(); }
 
   /// Sets the fields of `window`, which the sender is about to be told.
   void fill_window(Instant now, ConnectionWindowFrame& window);
   /// Returns whether the sender was told something that no longer holds and should hear so now.
   bool is_window_outdated() const;
-  /// Returns whether messages wait for memory that has not been requested from the budget.
+  /// Returns whether it needs a turn that has not been requested from the budget.
   bool needs_request() const;
 
   void handle_status(const StatusFrame& status, std::uint64_t window_epoch);
@@ -57,6 +63,16 @@ class Admission {
  private:
   bool is_suspended() const;
   bool should_open() const;
+  /// Returns the turn costs that one turn of the sender covers.
+  std::uint64_t get_turn_size() const { return kTurnBytes * sender_.policy.weight; }
+  /// Returns whether an urgent message can be admitted without delaying another sender: the
+  /// application has nothing to do, and the sender has a small part of the urgent reserve.
+  bool is_urgent_admission_free(std::uint64_t charge) const;
+  bool may_admit_out_of_turn(std::uint64_t charge) const;
+  /// Returns whether the message has got its memory.
+  bool admit_out_of_turn(std::uint64_t sequence, MessageSize size);
+  void admit_waiting_out_of_turn();
+  bool has_pool_room(TransferClass transfer_class, std::uint64_t charge) const;
   /// Returns whether the sender's quota and its bound on incomplete messages leave room, after the
   /// connections that have waited longer.
   bool fits_sender_limits(std::uint64_t charge) const;
@@ -99,6 +115,8 @@ class Admission {
   /// What the sender was last told, and since when it has been told "closed".
   std::uint64_t advertised_epoch_ = 0;
   bool is_advertised_open_ = false;
+  /// Whether a waiting message was admitted out of turn since then.
+  bool has_unadvertised_admission_ = false;
   Instant closed_time_;
 
   /// The sizes of the messages from `waiting_sequence_` on.
@@ -106,6 +124,8 @@ class Admission {
   std::uint64_t waiting_sequence_ = 0;
   /// The class of the request that the budget has not answered.
   std::optional<TransferClass> requested_class_;
+  /// Whether that request is instead for a turn that only lowers `SenderRecord::urgent_debt`.
+  bool is_repayment_requested_ = false;
 
   /// The state at the start of the current measurement of progress.
   Instant progress_time_;

@@ -89,14 +89,29 @@ MemoryRequest ConnectionTable::take_memory_request(Instant now, Instant receive_
   if (has_open_request_) {
     return requester_->get_admission().take_request(now, receive_time);
   }
+  for (const Priority priority : request_share_.get_order()) {
+    if (const MemoryRequest request = take_class_request(now, receive_time, priority);
+        request.bytes != 0) {
+      request_share_.count_turn(priority);
+      return request;
+    }
+  }
+  return {};
+}
+
+MemoryRequest ConnectionTable::take_class_request(Instant now, Instant receive_time,
+                                                  Priority priority) {
+  std::size_t& next_index = next_request_indexes_.at(static_cast<std::size_t>(priority));
   for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
-    const std::size_t index = (next_request_index_ + offset) % connections_.size();
-    const MemoryRequest request =
-        connections_[index]->get_admission().take_request(now, receive_time);
+    const std::size_t index = (next_index + offset) % connections_.size();
+    Admission& admission = connections_[index]->get_admission();
+    const MemoryRequest request = admission.get_priority() == priority
+                                      ? admission.take_request(now, receive_time)
+                                      : MemoryRequest();
     if (request.bytes != 0) {
       requester_ = connections_[index].get();
       has_open_request_ = true;
-      next_request_index_ = index + 1;
+      next_index = index + 1;
       return request;
     }
   }

@@ -26,8 +26,8 @@ class ConnectionTable {
   Status handle_status(Instant now, const StatusFrame& session_status,
                        const ConnectionStatusFrame& status);
 
-  /// An account has one memory request at a time, so the connections take turns. `receive_time` is
-  /// that of the session's latest packet.
+  /// An account has one memory request at a time, so the connections take turns, and the urgent
+  /// lanes go first. `receive_time` is that of the session's latest packet.
   MemoryRequest take_memory_request(Instant now, Instant receive_time);
   /// Returns the total size of the admitted messages.
   std::uint64_t apply_memory_grant(Instant now, Instant receive_time, const MemoryRequest& grant,
@@ -55,6 +55,8 @@ class ConnectionTable {
   };
 
   void remove_connection(Instant now, ReceiverConnection& connection, const Error& error);
+  /// Returns the request of the next connection with `priority` that has one.
+  MemoryRequest take_class_request(Instant now, Instant receive_time, Priority priority);
   /// `index` counts the attached connections, then the detached ones. Returns false if `writer` has
   /// no room for it.
   bool write_connection(Instant now, std::size_t index, ByteWriter& writer,
@@ -67,7 +69,9 @@ class ConnectionTable {
   /// The connection that made the latest memory request, and whether that is still unanswered.
   ReceiverConnection* requester_ = nullptr;
   bool has_open_request_ = false;
-  std::size_t next_request_index_ = 0;
+  /// By Priority.
+  std::array<std::size_t, 2> next_request_indexes_{};
+  PriorityShare request_share_;
   std::size_t next_write_index_ = 0;
   std::size_t unwritten_count_ = 0;
 };

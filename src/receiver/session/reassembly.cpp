@@ -76,6 +76,7 @@ void Reassembly::admit_message(std::uint64_t sequence, MessageSize size,
   missing_bytes_ += size.wire_size;
   sender_.incomplete_bytes += charge;
   sender_.reserved_bytes += charge;
+  sender_.urgent_bytes += get_priority() == Priority::high ? charge : 0;
   recent_slot_->second.delivery->admission_index = sender_.admission_count++;
   if (!sender_.limit_waiters.empty() && sender_.limit_waiters.front().record != &record_) {
     recent_slot_->second.delivery->has_passed_waiter = true;
@@ -273,7 +274,7 @@ void Reassembly::discard_slot(SlotMap::iterator slot) {
     history_.remove_message(slot->first, fingerprint);
   }
   const std::uint64_t charge = remove_incomplete(slot->second);
-  sender_.release_memory(slot->second.delivery->admission_index, charge);
+  sender_.release_memory(slot->second.delivery->admission_index, charge, get_priority());
   sender_.passing_bytes -= slot->second.delivery->has_passed_waiter ? charge : 0;
   context_.memory.release_incomplete(charge);
   context_.buffer_pool.recycle_buffer(std::move(slot->second.delivery->payload));

@@ -28,6 +28,7 @@ class Reassembly {
 
   const ConnectionRecord& get_record() const { return record_; }
   const ConnectionKey& get_key() const { return record_.get_source().key; }
+  Priority get_priority() const { return record_.get_source().priority; }
   /// Every message below this is done or has its memory.
   std::uint64_t get_admitted_sequence() const { return admitted_sequence_; }
   /// Returns the charges of the incomplete messages, less what compression has saved.

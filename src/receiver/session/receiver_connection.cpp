@@ -212,6 +212,9 @@ void ReceiverConnection::handle_waiting_list(Instant now, const WaitingFrame& fr
   }
   count_sender_entries(now, frame.sizes.size());
   admission_.handle_waiting_list(frame, get_admission_end());
+  if (admission_.get_priority() == Priority::high && admission_.is_window_outdated()) {
+    session_.schedule_control(now);
+  }
 }
 
 void ReceiverConnection::handle_cancellation(Instant now, CancelFrame frame) {

@@ -96,6 +96,10 @@ const std::string& Message::connection_name() const {
   return get_delivery().source->key.connection_name;
 }
 
+Priority Message::priority() const {
+  return get_delivery().source->priority;
+}
+
 bool Message::ordered() const {
   return get_delivery().is_ordered;
 }
