@@ -158,7 +158,28 @@ TEST(MemoryLedgerTest, LastQuarterIsAdmittedOnlyOnceALaggingApplicationStopsSett
   memory.update_consumption(kStart);
   EXPECT_FALSE(memory.try_reserve_scheduled(1_MiB));
   memory.update_consumption(kStart + 1s);
-  EXPECT_TRUE(memory.try_reserve_scheduled(20_MiB));
+  EXPECT_TRUE(memory.try_reserve_scheduled(20_MiB - 100_MiB / 64));
+}
+
+TEST(MemoryLedgerTest, OnlySmallUrgentMessagesInOrderUseTheUrgentReserve) {
+  MemoryLedger memory(64_MiB, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_scheduled(63_MiB));
+  EXPECT_FALSE(memory.try_reserve_scheduled(512));
+  EXPECT_FALSE(memory.try_reserve_urgent(512, false));
+  EXPECT_FALSE(memory.try_reserve_urgent(kTurnBytes + 1, true));
+  for (int count = 0; count < 16; ++count) {
+    EXPECT_TRUE(memory.try_reserve_urgent(kTurnBytes, true));
+  }
+  EXPECT_FALSE(memory.try_reserve_urgent(512, true));
+}
+
+TEST(MemoryLedgerTest, SmallBudgetHasAnUrgentReserveOnlyWhileALaneIsAttached) {
+  MemoryLedger memory(8_MiB, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_scheduled(4_MiB));
+  memory.add_urgent_lane();
+  EXPECT_FALSE(memory.try_reserve_scheduled(4_MiB));
+  memory.remove_urgent_lane();
+  EXPECT_TRUE(memory.try_reserve_scheduled(4_MiB));
 }
 
 }  // namespace
