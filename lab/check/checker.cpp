@@ -231,10 +231,13 @@ class Checker {
     const auto get_step = [end_ns](std::int64_t time_ns) {
       return static_cast<std::size_t>(std::clamp<std::int64_t>(time_ns, 0, end_ns) / kStepNs);
     };
-    std::vector<std::vector<std::int64_t>> changes(scenario_.aggregators.count);
+    // The rows do not tell which member had a lane, so the members of such a group count as one.
+    const bool has_lanes = scenario_.aggregators.lane_count != 0;
+    const std::uint32_t sharing_count = has_lanes ? scenario_.aggregators.count : 1;
+    std::vector<std::vector<std::int64_t>> changes(scenario_.aggregators.count / sharing_count);
     for (const MessageRow& row : run_.messages) {
       if (row.handed_count == 1 && row.taken_ns != kNoTime) {
-        std::vector<std::int64_t>& steps = changes[row.key.aggregator];
+        std::vector<std::int64_t>& steps = changes[has_lanes ? 0 : row.key.aggregator];
         const std::size_t taken_step = get_step(row.taken_ns);
         steps.resize(std::max(steps.size(), taken_step + 1));
         steps[std::min(get_step(row.handed_ns), taken_step)] += row.size;
@@ -248,7 +251,8 @@ class Checker {
         held_bytes += change;
         max_held_bytes = std::max(max_held_bytes, held_bytes);
       }
-      if (std::cmp_greater(max_held_bytes, scenario_.aggregators.memory_budget_bytes)) {
+      if (std::cmp_greater(max_held_bytes,
+                           sharing_count * scenario_.aggregators.memory_budget_bytes)) {
         add_violations(ViolationKind::memory_bound_exceeded, 1,
                        fmt::format("the application of aggregator {} held {} bytes", aggregator,
                                    max_held_bytes));

@@ -10,7 +10,7 @@ Result<std::unique_ptr<AggregatorApplication>> AggregatorApplication::open(
     const RunContext& context, std::uint32_t aggregator) {
   auto application = std::make_unique<AggregatorApplication>(context, aggregator);
   const Scenario& scenario = context.get_scenario();
-  for (std::uint32_t index = 0; index < scenario.aggregators.count; ++index) {
+  for (std::uint32_t index = 0; index < scenario.aggregators.count_connections(); ++index) {
     Ledger& ledger = application->ledgers_.emplace_back();
     if (index != aggregator && !scenario.aggregators.group) {
       continue;

@@ -185,7 +185,8 @@ Status run_gateway_application(const RunContext& context, std::uint32_t gateway,
                                const std::stop_token& stop) {
   totals.gateway = gateway;
   std::vector<MessageFlow> flows;
-  for (std::uint32_t index = 0; index < context.get_scenario().aggregators.count; ++index) {
+  for (std::uint32_t index = 0; index < context.get_scenario().aggregators.count_connections();
+       ++index) {
     auto flow = MessageFlow::open(context, gateway, index, totals);
     if (!flow) {
       return flow.error();

@@ -8,11 +8,11 @@
 
 namespace pullwire::lab {
 
-GroupKeys::GroupKeys(std::uint32_t gateway, std::uint32_t member_count)
-    : keys_by_member_(member_count) {
+GroupKeys::GroupKeys(std::uint32_t gateway, const AggregatorSpec& spec)
+    : keys_by_member_(spec.count_connections()) {
   Membership members;
-  for (std::uint32_t aggregator = 0; aggregator < member_count; ++aggregator) {
-    members.push_back(hash_name(get_aggregator_name(aggregator)));
+  for (std::uint32_t index = 0; index < keys_by_member_.size(); ++index) {
+    members.push_back(hash_name(get_connection_name(index, spec.lane_count != 0)));
   }
   const std::uint64_t sender_hash = hash_name(get_gateway_name(gateway));
   for (std::uint32_t key = 0; key < kKeyCount; ++key) {

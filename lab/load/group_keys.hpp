@@ -4,15 +4,17 @@
 #include <cstdint>
 #include <vector>
 
+#include "lab/scenario/scenario.hpp"
+
 namespace pullwire::lab {
 
-/// The workload is drawn per aggregator, so each message gets a key that prefers its aggregator.
+/// The workload is drawn per connection, so each message gets a key of its connection.
 class GroupKeys {
  public:
   static constexpr std::uint32_t kKeyCount = 1024;
 
-  /// `member_count` is far below `kKeyCount`, so that each member has keys.
-  GroupKeys(std::uint32_t gateway, std::uint32_t member_count);
+  /// The connections are far fewer than `kKeyCount`, so that each has keys.
+  GroupKeys(std::uint32_t gateway, const AggregatorSpec& spec);
 
   std::uint32_t get_key(std::uint32_t aggregator, std::uint32_t index) const {
     const std::vector<std::uint32_t>& keys = keys_by_member_[aggregator];

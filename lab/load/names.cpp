@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "sender/connection/group_routing.hpp"
+
 namespace pullwire::lab {
 namespace {
 
@@ -28,12 +30,16 @@ std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby) {
   return fmt::format("{}-{}", is_standby ? "standby" : "aggregator", aggregator);
 }
 
+std::string get_connection_name(std::uint32_t index, bool is_lane) {
+  return is_lane ? make_lane_name(kGroupName, index) : get_aggregator_name(index);
+}
+
 std::optional<std::uint32_t> parse_gateway_name(std::string_view name) {
   return parse_index(kGatewayPrefix, name);
 }
 
 std::optional<std::uint32_t> parse_aggregator_name(std::string_view name) {
-  return parse_index("aggregator-", name);
+  return parse_index(name.starts_with("aggregator-") ? "aggregator-" : "aggregators/", name);
 }
 
 }  // namespace pullwire::lab

@@ -14,7 +14,9 @@ inline constexpr const char* kGroupName = "aggregators";
 
 std::string get_gateway_name(std::uint32_t gateway);
 std::string get_aggregator_name(std::uint32_t aggregator, bool is_standby = false);
-/// The inverses of the two above, except for standbys.
+/// Returns the name of a gateway's connection: that of its aggregator, or of a lane.
+std::string get_connection_name(std::uint32_t index, bool is_lane);
+/// The inverses of `get_gateway_name` and `get_connection_name`.
 std::optional<std::uint32_t> parse_gateway_name(std::string_view name);
 std::optional<std::uint32_t> parse_aggregator_name(std::string_view name);
 

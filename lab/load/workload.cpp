@@ -93,7 +93,10 @@ std::uint32_t Workload::get_max_size() const {
 }
 
 double Workload::get_share(std::uint32_t gateway) const {
-  return get_zipf_weight(gateway, scenario_.load.zipf) / total_weight_;
+  // The rates are per aggregator, and the lanes share their sum.
+  const AggregatorSpec& spec = scenario_.aggregators;
+  return get_zipf_weight(gateway, scenario_.load.zipf) / total_weight_ *
+         (static_cast<double>(spec.count) / spec.count_connections());
 }
 
 std::uint32_t Workload::get_poisson_bound(std::uint32_t gateway) const {

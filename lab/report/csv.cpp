@@ -17,7 +17,7 @@ void write_messages_csv(std::ostream& output, const Scenario& scenario,
   std::vector<GroupKeys> keys;
   for (std::uint32_t gateway = 0; scenario.aggregators.group && gateway < scenario.gateways.size();
        ++gateway) {
-    keys.emplace_back(gateway, scenario.aggregators.count);
+    keys.emplace_back(gateway, scenario.aggregators);
   }
   std::vector<char> buffer(kFlushSize + kMaxRowSize);
   char* end = buffer.data();

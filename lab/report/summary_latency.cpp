@@ -91,7 +91,7 @@ Json summarize_groups(const SummaryInput& input) {
 }
 
 Json summarize_aggregators(const SummaryInput& input) {
-  return summarize_classes(input, "aggregator", input.scenario.aggregators.count,
+  return summarize_classes(input, "aggregator", input.scenario.aggregators.count_connections(),
                            [](const MessageRow& row) { return row.key.aggregator; });
 }
 

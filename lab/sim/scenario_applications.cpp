@@ -10,7 +10,7 @@
 namespace pullwire::sim {
 
 Ledger::Ledger(const lab::Scenario& scenario)
-    : aggregator_count_(scenario.aggregators.count),
+    : aggregator_count_(scenario.aggregators.count_connections()),
       payloads_(lab::Workload(scenario).get_max_size(), scenario.load.payload),
       offsets_{0} {
   const lab::Workload workload(scenario);
@@ -68,7 +68,8 @@ Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, Sender
       thread_(host_.get_process(), {}, [this] { return submit_due_messages(); }),
       empty_meter_(scenario, PayloadSource::kSeed),
       totals_{.gateway = host_.get_config().gateway} {
-  for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count; ++aggregator) {
+  for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count_connections();
+       ++aggregator) {
     connections_.push_back({.sends = ledger.get_sends(totals_.gateway, aggregator)});
   }
 }

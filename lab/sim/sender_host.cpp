@@ -1,5 +1,7 @@
 #include "lab/sim/sender_host.hpp"
 
+#include "lab/load/names.hpp"
+#include "runtime/sender/name_resolver.hpp"
 #include "store/outbox/directory_outbox.hpp"
 
 namespace pullwire::sim {
@@ -10,7 +12,23 @@ constexpr std::uint32_t kPortCount = 3;
 /// A core that still asks for an immediate call after this many waits for the next tick.
 constexpr int kMaxFlushCount = 64;
 
+/// Every address of the simulator is numeric.
+class NumericResolver final : public AddressResolver {
+ public:
+  Result<ResolvedReceiver> parse_receiver(const ReceiverAddress& receiver) const override {
+    return parse_receiver_address(receiver);
+  }
+  void request_addresses(const ResolvedReceiver& /*receiver*/) override {}
+  void forget_receiver(const ResolvedReceiver& /*receiver*/) override {}
+};
+
+NumericResolver numeric_resolver;
+
 }  // namespace
+
+SenderHost::Instance::Instance(SenderConfig config, RandomSource& random,
+                               ClientHandshakeFactory& handshakes)
+    : core(std::move(config), random, handshakes, &numeric_resolver) {}
 
 SenderHost::SenderHost(Environment& environment, SenderHostConfig config,
                        SenderApplication& application)
@@ -100,11 +118,14 @@ Status SenderHost::add_uplinks_and_connections() {
   instance_->connection_count = config_.connections.size();
   instance_->member_count = config_.connections.size() - (has_removed_member_ ? 1 : 0);
   if (config_.is_group) {
-    GroupConfig group{.name = "aggregators", .send_buffer = config_.connections[0].send_buffer};
-    for (const ConnectionConfig& connection : config_.connections) {
-      group.members.push_back(connection.receivers[0]);
+    GroupConfig group{lab::kGroupName, config_.connections[0].receivers,
+                      config_.connections[0].send_buffer, config_.lane_count};
+    if (config_.lane_count == 0) {
+      group.members.clear();
+      for (std::size_t index = 0; index < instance_->member_count; ++index) {
+        group.members.push_back(config_.connections[index].receivers[0]);
+      }
     }
-    group.members.resize(instance_->member_count);
     const auto layout = instance_->core.add_group(read_clock(), group);
     instance_->connection_count = layout ? layout->connection_names.size() : 0;
     return layout ? Status() : layout.error();

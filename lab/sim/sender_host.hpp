@@ -21,6 +21,8 @@ struct SenderHostConfig {
   std::vector<ConnectionConfig> connections;
   /// Whether the primaries of `connections` are the members of one group.
   bool is_group = false;
+  /// If it is not 0, `connections` are the lanes of that group, and their receivers its seeds.
+  std::uint32_t lane_count = 0;
   bool has_increasing_tags = true;
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
@@ -84,8 +86,7 @@ class SenderHost final : public Host {
  private:
   /// What ends with the process.
   struct Instance {
-    Instance(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes)
-        : core(std::move(config), random, handshakes) {}
+    Instance(SenderConfig config, RandomSource& random, ClientHandshakeFactory& handshakes);
 
     SenderCore core;
     std::unique_ptr<OutboxStore> outbox;
