@@ -6,9 +6,11 @@ set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pullwire)
 add_custom_target(pullwire_installables)
 
 # Each component has its own export file, so a consumer needs only that component's dependencies.
+# Its target is pullwire_<name>, unless a second argument replaces that name.
 function(install_component name)
-  add_dependencies(pullwire_installables pullwire_${name})
-  install(TARGETS pullwire_${name} EXPORT pullwire-${name}
+  list(GET ARGV -1 target_name)
+  add_dependencies(pullwire_installables pullwire_${target_name})
+  install(TARGETS pullwire_${target_name} EXPORT pullwire-${name}
           INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
   install(EXPORT pullwire-${name} NAMESPACE pullwire:: DESTINATION ${package_directory}
           FILE pullwire_${name}.cmake)
@@ -19,7 +21,7 @@ install_component(static)
 install(DIRECTORY include/ ${PROJECT_BINARY_DIR}/include/ TYPE INCLUDE)
 if(PULLWIRE_BUILD_STORES)
   install_component(sqlite)
-  install_component(postgres)
+  install_component(postgres postgres_shared)
   install(DIRECTORY stores/include/ TYPE INCLUDE)
 endif()
 if(PULLWIRE_BUILD_TOOLS)
@@ -49,8 +51,14 @@ file(RELATIVE_PATH include_from_library ${CMAKE_INSTALL_FULL_LIBDIR} ${CMAKE_INS
 if(PULLWIRE_USE_IPSEC_MB)
   set(ipsec_mb_flag -lIPSec_MB)
 endif()
-configure_file(cmake/pullwire.pc.in pullwire.pc @ONLY)
-install(FILES ${PROJECT_BINARY_DIR}/pullwire.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+set(pkg_config_names pullwire)
+if(PULLWIRE_BUILD_STORES)
+  list(APPEND pkg_config_names pullwire-postgres)
+endif()
+foreach(name IN LISTS pkg_config_names)
+  configure_file(cmake/${name}.pc.in ${name}.pc @ONLY)
+  install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
+endforeach()
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

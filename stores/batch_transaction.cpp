@@ -24,7 +24,8 @@ void BatchTransaction::set_reply(const Message& message, std::string_view reply)
 
 Result<void*> BatchTransaction::get_native_handle() {
   // The rows of the last statement are converted, which fails for some column types.
-  queue_statement("SELECT 1", {});
+  inserts_.flush_rows();
+  append_statement({.text = "SELECT 1", .is_instant = true, .has_unused_rows = true});
   const auto rows = run_statements();
   return rows ? Result(connection_.get_native_handle()) : rows.error();
 }

@@ -1,19 +1,11 @@
 // The transactional consumer in the C ABI.
 #include "c_api.hpp"
 
-// NOLINTBEGIN(readability-identifier-naming): the C header names these types.
+// NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
 struct pullwire_consumer {
   pullwire::Consumer consumer;
   pullwire_receiver receiver{consumer.get_receiver()};
 };
-
-struct pullwire_transaction {
-  pullwire::sql::Transaction& transaction;
-  std::span<const pullwire::Message* const> messages;
-  /// Of the first call whose arguments did not reach `transaction`.
-  pullwire_status failure = PULLWIRE_OK;
-};
-// NOLINTEND(readability-identifier-naming)
 
 namespace pullwire::c_api {
 namespace {
@@ -79,21 +71,27 @@ pullwire_status call_in_transaction(pullwire_transaction* transaction, Call call
   return status;
 }
 
-ConsumerOptions convert_options(const pullwire_consumer_options& source) {
+ConsumerOptions convert_options(const pullwire_consumer_options& source, bool has_driver) {
   ConsumerOptions options{.receiver = convert_receiver_options(read_options(source.receiver)),
                           .schema = read_strings(source.schema, source.schema_count, "schema")};
   assign_if_set(options.worker_count, source.worker_count);
   assign_if_set(options.max_batch_size, source.max_batch_size);
   if (source.apply != nullptr) {
-    options.apply = [source](sql::Transaction& transaction,
-                             std::span<const Message* const> messages) {
+    options.apply = [source, has_driver](sql::Transaction& transaction,
+                                         std::span<const Message* const> messages) -> Status {
+      // This sends the claims, which must precede the statements of the driver.
+      const Result<void*> driver_connection =
+          has_driver ? transaction.get_native_handle() : nullptr;
+      if (!driver_connection) {
+        return driver_connection.error();
+      }
       std::vector<pullwire_message> converted;
       converted.reserve(messages.size());
       std::vector<HeaderStorage> storage(messages.size());
       for (const Message* message : messages) {
         converted.push_back(convert_message(*message, storage[converted.size()]));
       }
-      pullwire_transaction handle{transaction, messages};
+      pullwire_transaction handle{transaction, messages, *driver_connection};
       Status status = invoke_callback("apply", [&] {
         return source.apply(source.context, &handle, converted.data(), converted.size());
       });
@@ -140,8 +138,8 @@ Status export_store(Result<std::shared_ptr<ReceiptStore>> result, pullwire_recei
 
 Status export_consumer(const pullwire_consumer_options* options,
                        const std::function<Result<Consumer>(ConsumerOptions)>& open_consumer,
-                       pullwire_consumer*& consumer) {
-  Result<Consumer> result = open_consumer(convert_options(read_options(options)));
+                       pullwire_consumer*& consumer, bool has_driver) {
+  Result<Consumer> result = open_consumer(convert_options(read_options(options), has_driver));
   if (!result) {
     return result.error();
   }

@@ -241,10 +241,6 @@ void poll_attempts(std::span<Attempt> attempts, Clock::time_point deadline) {
 
 }  // namespace
 
-Error make_postgres_error(std::string_view message, ErrorCode code) {
-  return {code, "PostgreSQL: " + std::string(message.substr(0, message.find('\n')))};
-}
-
 Result<ConnectionHandle> Connector::open_connection() {
   const StandardDescriptorGuard guard;
   std::map<std::string, std::string> options = parse_options(connection_string_);

@@ -7,14 +7,11 @@
 #include <memory>
 #include <string>
 
-#include "pullwire/types.hpp"
+#include "postgres_errors.hpp"
 
 namespace pullwire::postgres {
 
 using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
-
-/// Keeps the first line of `message`; later ones may quote a row's data.
-Error make_postgres_error(std::string_view message, ErrorCode code = ErrorCode::storage);
 
 /// libpq tries hosts and their addresses one after another, so that a silent one delays each
 /// connection by `connect_timeout`. This class starts with the one that answered last, and overlaps

@@ -77,14 +77,13 @@ constexpr const char* kReadOverflowingValue = R"(
 
 /// Returns whether the error's class is one of the database's faults, but this error is about a
 /// value.
-bool is_value_error_in_database_class(const PGresult* result) {
-  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
-  const std::string_view file = get_error_field(result, PG_DIAG_SOURCE_FILE);
+bool is_value_error_in_database_class(const ErrorReport& report) {
+  const std::string_view state = report.state;
+  const std::string_view file = report.source_file;
   // Such as NaN for an integer.
   const bool is_unsupported_number = state == "0A000" && file == "numeric.c";
   const bool is_refused_by_policy =
-      state == kInsufficientPrivilege &&
-      get_error_field(result, PG_DIAG_SOURCE_FUNCTION) == "ExecWithCheckOptions";
+      state == kInsufficientPrivilege && report.source_function == "ExecWithCheckOptions";
   const bool is_too_large =
       state == kStackDepthExceeded ||
       (state == kLimitExceeded && std::ranges::count(kValueSizeFiles, file) != 0);
@@ -92,39 +91,45 @@ bool is_value_error_in_database_class(const PGresult* result) {
          std::ranges::count(kValueParserFiles, file) != 0;
 }
 
-bool is_data_error(const PGresult* result) {
-  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
-  const std::string_view table_name = get_error_field(result, PG_DIAG_TABLE_NAME);
-  const bool is_partition_missing = state == kCheckViolation && !table_name.empty() &&
-                                    get_error_field(result, PG_DIAG_CONSTRAINT_NAME).empty();
+bool is_data_error(const ErrorReport& report) {
+  const std::string_view state = report.state;
+  const std::string_view table_name = report.table_name;
+  const bool is_partition_missing =
+      state == kCheckViolation && !table_name.empty() && report.constraint_name.empty();
   const bool is_about_data = std::ranges::count(kDatabaseErrorClasses, state.substr(0, 2)) == 0 ||
-                             is_value_error_in_database_class(result);
+                             is_value_error_in_database_class(report);
   return is_about_data && !is_partition_missing && state != kSequenceExhausted &&
          table_name != "pullwire_rows" && table_name != "pullwire_keys";
 }
 
 }  // namespace
 
-std::string_view get_error_field(const PGresult* result, int field) {
-  const char* text = PQresultErrorField(result, field);
-  return text != nullptr ? text : "";
+Error make_postgres_error(std::string_view message, ErrorCode code) {
+  return {code, "PostgreSQL: " + std::string(message.substr(0, message.find('\n')))};
 }
 
-bool is_disk_error(const PGresult* result) {
+bool is_commit_warning(const ErrorReport& warning) {
+  constexpr std::string_view kNoActiveTransaction = "25P01";
+  return warning.source_function == "SyncRepWaitForLSN" || warning.state == kNoActiveTransaction;
+}
+
+bool has_commit(std::span<const sql::Statement> statements) {
+  return std::ranges::count(statements, "COMMIT", &sql::Statement::text) != 0;
+}
+
+bool is_disk_error(const ErrorReport& report) {
   constexpr std::string_view kDiskFull = "53100";
   constexpr std::string_view kIoError = "58030";
-  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+  const std::string_view state = report.state;
   return state == kDiskFull || state == kIoError;
 }
 
-Error convert_error(const PGresult* result) {
-  if (get_error_field(result, PG_DIAG_SQLSTATE) == kStoreIsCopyState) {
-    return make_postgres_error(std::string(get_error_field(result, PG_DIAG_MESSAGE_PRIMARY)),
-                               ErrorCode::store_mismatch);
+Error convert_error(const ErrorReport& report) {
+  if (report.state == kStoreIsCopyState) {
+    return make_postgres_error(report.message, ErrorCode::store_mismatch);
   }
-  return make_postgres_error(PQresultErrorMessage(result), is_data_error(result)
-                                                               ? ErrorCode::invalid_argument
-                                                               : ErrorCode::storage);
+  return make_postgres_error(
+      report.message, is_data_error(report) ? ErrorCode::invalid_argument : ErrorCode::storage);
 }
 
 sql::SequenceFault SequenceCheck::interpret_result(const Result<std::vector<sql::Row>>& rows,
@@ -141,19 +146,17 @@ sql::SequenceFault SequenceCheck::interpret_result(const Result<std::vector<sql:
   return std::holds_alternative<std::int64_t>(rows->front().at(0)) ? likely : possible;
 }
 
-std::optional<SequenceCheck> make_sequence_check(const PGresult* result) {
-  const std::string_view state = get_error_field(result, PG_DIAG_SQLSTATE);
+std::optional<SequenceCheck> make_sequence_check(const ErrorReport& report) {
+  const std::string_view state = report.state;
   if (state == kUniqueViolation) {
-    const std::string_view detail = get_error_field(result, PG_DIAG_MESSAGE_DETAIL);
+    const std::string_view detail = report.detail;
     return SequenceCheck{
-        {kReadDrawnKey,
-         {std::string(get_error_field(result, PG_DIAG_SCHEMA_NAME)),
-          std::string(get_error_field(result, PG_DIAG_CONSTRAINT_NAME))}},
+        {kReadDrawnKey, {report.schema_name, report.constraint_name}},
         true,
         detail.empty() ? std::nullopt : std::optional(std::hash<std::string_view>()(detail))};
   }
   // These two functions cast BIGINT, the type of `nextval`, to INTEGER and to SMALLINT.
-  const std::string_view function = get_error_field(result, PG_DIAG_SOURCE_FUNCTION);
+  const std::string_view function = report.source_function;
   if (state == kNumberOutOfRange && (function == "int84" || function == "int82")) {
     const std::int64_t max_value = function == "int84" ? INT32_MAX : INT16_MAX;
     return SequenceCheck{{kReadOverflowingValue, {max_value}}};

@@ -4,16 +4,32 @@
 #include <optional>
 #include <string_view>
 
-#include "postgres_connect.hpp"
 #include "sql_connection.hpp"
 
 namespace pullwire::postgres {
 
-/// Returns an empty text for a field that `result` lacks.
-std::string_view get_error_field(const PGresult* result, int field);
-bool is_disk_error(const PGresult* result);
+/// An error or a warning. The fields that the server or the driver has not reported are empty.
+struct ErrorReport {
+  /// The SQLSTATE.
+  std::string state;
+  std::string message;
+  std::string detail;
+  std::string schema_name;
+  std::string table_name;
+  std::string constraint_name;
+  std::string source_file;
+  std::string source_function;
+};
+
+/// Keeps the first line of `message`; later ones may quote a row's data.
+Error make_postgres_error(std::string_view message, ErrorCode code = ErrorCode::storage);
+bool is_disk_error(const ErrorReport& report);
+/// Whether `warning` voids the success of a COMMIT.
+bool is_commit_warning(const ErrorReport& warning);
+/// Other statements ignore such a warning. The ROLLBACK after a failed COMMIT gets one.
+bool has_commit(std::span<const sql::Statement> statements);
 /// The code is `invalid_argument` if the values of a statement can cause the error.
-Error convert_error(const PGresult* result);
+Error convert_error(const ErrorReport& report);
 
 /// A query that returns a row if the session has drawn a value from a sequence that explains an
 /// error. The row has NULL if that cause is only possible. The query fails if the session has drawn
@@ -30,7 +46,7 @@ struct SequenceCheck {
   std::optional<std::size_t> key_hash;
 };
 
-/// Returns nothing if no sequence can cause the error of `result`.
-std::optional<SequenceCheck> make_sequence_check(const PGresult* result);
+/// Returns nothing if no sequence can cause the error of `report`.
+std::optional<SequenceCheck> make_sequence_check(const ErrorReport& report);
 
 }  // namespace pullwire::postgres

@@ -12,14 +12,16 @@ Status WorkerTransaction::commit() {
 }
 
 void WorkerTransaction::begin_apply() {
-  for (const char* text : get_dialect().begin_apply) {
-    queue_statement({.text = text, .is_instant = true});
+  for (bool is_first = true; const char* text : get_dialect().begin_apply) {
+    queue_statement(
+        {.text = text, .is_instant = true, .begins_apply = std::exchange(is_first, false)});
   }
   has_begun_apply_ = true;
 }
 
 void WorkerTransaction::end_claims(std::span<const std::string> connection_keys) {
   get_queued_statements().back().success_flag = &has_claims_;
+  get_queued_statements().back().has_unused_rows = true;
   connection_keys_ = connection_keys;
   has_ended_claims_ = true;
 }

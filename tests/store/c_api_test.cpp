@@ -124,6 +124,60 @@ TYPED_TEST(SqlCApi, ConsumerCommitsRejectsAndIsolates) {
   EXPECT_EQ(this->api_.query_value("SELECT sum(tag) FROM ledger WHERE payload = 'text'"), "5");
 }
 
+using DriverCApi = SqlCApi<JdbcBackend>;
+
+pullwire_status apply_with_driver(void* /*context*/, pullwire_transaction* transaction,
+                                  const pullwire_message* messages, std::size_t count) {
+  PGconn* connection = TestDriver::get_handle(pullwire_transaction_get_connection(transaction));
+  for (std::size_t index = 0; index < count; ++index) {
+    const std::uint64_t tag = messages[index].tag;
+    PQclear(PQexec(connection, fmt::format("INSERT INTO ledger VALUES ({})", tag).c_str()));
+    if (tag == 2) {
+      pullwire_transaction_reject(transaction, index, 7, "bad", 3);
+    } else if (tag == 3) {
+      const pullwire_sql_error error{.struct_size = sizeof error, .message = "malformed"};
+      return pullwire_transaction_fail(transaction, &error);
+    }
+  }
+  return PULLWIRE_OK;
+}
+
+TEST_F(DriverCApi, ConsumerCommitsRejectsAndIsolates) {
+  const char* listen = "127.0.0.1:0";
+  receiver_options.listen = &listen;
+  receiver_options.listen_count = 1;
+  receiver_options.max_delivery_count = 1;
+  const char* schema = "CREATE TABLE ledger (tag BIGINT)";
+  const pullwire_consumer_options options{.struct_size = sizeof options,
+                                          .receiver = &receiver_options,
+                                          .schema = &schema,
+                                          .schema_count = 1,
+                                          .apply = apply_with_driver};
+  const pullwire_sql_driver driver = api_.driver.make_callbacks();
+  pullwire_consumer* consumer = nullptr;
+  ASSERT_OK(pullwire_postgres_open_driver_consumer(&driver, &options, &consumer));
+  address = pullwire_receiver_get_address(pullwire_consumer_get_receiver(consumer), 0);
+  open_sender();
+  for (const std::uint64_t tag : {1, 2, 3, 4}) {
+    send_text("text", tag);
+  }
+  auto outcomes = take_outcomes();
+  pullwire_consumer_free(consumer);
+  EXPECT_EQ(outcomes[2], "rejected 7 bad");
+  EXPECT_THAT(outcomes[3], ::testing::StartsWith("rejected"));
+  EXPECT_EQ(api_.query_value("SELECT sum(tag) FROM ledger"), "5");
+}
+
+TEST_F(DriverCApi, AnIncompleteDriverIsRefusedAndReleased) {
+  pullwire_sql_driver driver = api_.driver.make_callbacks();
+  driver.abort = nullptr;
+  pullwire_consumer* consumer = nullptr;
+  EXPECT_EQ(pullwire_postgres_open_driver_consumer(&driver, nullptr, &consumer),
+            PULLWIRE_INVALID_ARGUMENT);
+  EXPECT_THAT(pullwire_get_last_error(), ::testing::HasSubstr("a callback of driver is NULL"));
+  EXPECT_EQ(api_.driver.get_user_count(), 0);
+}
+
 TYPED_TEST(SqlCApi, ClaimsInTheApplicationsTransaction) {
   pullwire_receipt_store_free(this->store);
   ASSERT_OK(this->api_.open_store(&this->store));

@@ -6,21 +6,16 @@
 namespace pullwire {
 namespace {
 
-struct LogBackend : PostgresBackend {
-  Result<Consumer> open_consumer(ConsumerOptions options) const {
-    return postgres::open_consumer({connection_string, 2 * kTestTimeout}, std::move(options));
-  }
-
-  std::string connection_string = server.get_connection_string();
-};
-
-/// The parameter is the default isolation level, or "pooler".
-class ConsumerLog : public ConsumerTest<LogBackend>,
+/// The parameter is the default isolation level, "pooler" or "driver".
+class ConsumerLog : public ConsumerTest<OptionalDriverBackend>,
                     public ::testing::WithParamInterface<std::string> {
  protected:
   ConsumerLog() {
-    if (GetParam() == "pooler") {
-      backend_.connection_string = backend_.server.start_pooler();
+    backend_.store_options.statement_timeout = 2 * kTestTimeout;
+    if (GetParam() == "driver") {
+      backend_.driver_style = DriverStyle::database_sql;
+    } else if (GetParam() == "pooler") {
+      backend_.store_options.connection_string = backend_.server.start_pooler();
     } else {
       EXPECT_TRUE(backend_.execute_sql(
           ("ALTER ROLE test SET default_transaction_isolation = '" + GetParam() + "'").c_str()));
@@ -48,7 +43,8 @@ class ConsumerLog : public ConsumerTest<LogBackend>,
 
   /// Ends the ownership from another store object. The sender then attaches again.
   void take_connection() const {
-    const auto store = require_value(postgres::open_receipt_store({backend_.connection_string}));
+    const auto store =
+        require_value(postgres::open_receipt_store({backend_.store_options.connection_string}));
     EXPECT_EQ(require_value(purge_receipts(*store, kSenderName)), 1U);
   }
 
@@ -63,7 +59,10 @@ class ConsumerLog : public ConsumerTest<LogBackend>,
   std::atomic<int> call_count_ = 0;
 };
 
-TEST_P(ConsumerLog, ATakeoverFencesAnApplyThatHasSentNothing) {
+/// With a driver, the transaction is always open during `apply`.
+class PipelinedConsumerLog : public ConsumerLog {};
+
+TEST_P(PipelinedConsumerLog, ATakeoverFencesAnApplyThatHasSentNothing) {
   block_second_apply(false);
   take_connection();
   is_blocked_ = false;
@@ -73,7 +72,7 @@ TEST_P(ConsumerLog, ATakeoverFencesAnApplyThatHasSentNothing) {
   EXPECT_EQ(failure_count_, 0);
 }
 
-TEST_P(ConsumerLog, ARecallForAnotherMessageRepeatsTheApplyWithoutAFailure) {
+TEST_P(PipelinedConsumerLog, ARecallForAnotherMessageRepeatsTheApplyWithoutAFailure) {
   block_second_apply(false);
   const SendOptions expired{.tag = 3, .expires_at = std::chrono::system_clock::now() - 1s};
   require_value(connection_.send(make_payload(3, 100), expired));
@@ -117,12 +116,18 @@ TEST_P(ConsumerLog, CloseWaitsForABlockedRetirementOnlyUntilItsTimeout) {
   ASSERT_TRUE(backend_.execute_sql("ROLLBACK"));
 }
 
+std::string get_first_word(const ::testing::TestParamInfo<std::string>& test) {
+  return test.param.substr(0, test.param.find(' '));
+}
+
 INSTANTIATE_TEST_SUITE_P(Sessions, ConsumerLog,
                          ::testing::Values("read committed", "repeatable read", "serializable",
+                                           "pooler", "driver"),
+                         get_first_word);
+INSTANTIATE_TEST_SUITE_P(Sessions, PipelinedConsumerLog,
+                         ::testing::Values("read committed", "repeatable read", "serializable",
                                            "pooler"),
-                         [](const auto& test) {
-                           return test.param.substr(0, test.param.find(' '));
-                         });
+                         get_first_word);
 
 }  // namespace
 }  // namespace pullwire

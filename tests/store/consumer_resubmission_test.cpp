@@ -24,7 +24,7 @@ class ConsumerResubmission : public ConsumerTest<Backend> {
   TemporaryDirectory directory_;
 };
 
-using Backends = testing::Types<SqliteBackend, PostgresBackend>;
+using Backends = testing::Types<SqliteBackend, PostgresBackend, JdbcBackend>;
 TYPED_TEST_SUITE(ConsumerResubmission, Backends, );
 
 TYPED_TEST(ConsumerResubmission, NewOutboxGetsTheTagsThatWereJustCommitted) {

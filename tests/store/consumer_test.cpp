@@ -5,7 +5,7 @@
 namespace pullwire {
 namespace {
 
-using Backends = ::testing::Types<SqliteBackend, PostgresBackend>;
+using Backends = ::testing::Types<SqliteBackend, PostgresBackend, DatabaseSqlBackend, JdbcBackend>;
 TYPED_TEST_SUITE(ConsumerTest, Backends, );
 
 TYPED_TEST(ConsumerTest, AFailingRowDelaysOnlyWhatIsOrderedBehindIt) {

@@ -12,7 +12,7 @@ using ::testing::ElementsAre;
 
 template <typename Backend>
 using ConsumerVerdict = ConsumerTest<Backend>;
-using Backends = ::testing::Types<SqliteBackend, PostgresBackend>;
+using Backends = ::testing::Types<SqliteBackend, PostgresBackend, DatabaseSqlBackend, JdbcBackend>;
 TYPED_TEST_SUITE(ConsumerVerdict, Backends, );
 
 /// Inserts each message, and rejects it if that fails or raises the sum of the tags above 100.

@@ -29,8 +29,8 @@ class PostgresServer {
   void crash_server();
   /// Ends it with a checkpoint.
   void stop_server();
-  /// Starts PgBouncer in session mode in front of it, and returns that connection string.
-  std::string start_pooler();
+  /// Starts PgBouncer in front of it, and returns that connection string.
+  std::string start_pooler(const std::string& pool_mode = "session");
 
  private:
   TemporaryDirectory directory_;

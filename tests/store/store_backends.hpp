@@ -8,6 +8,7 @@
 #include "pullwire/sqlite.hpp"
 #include "tests/store/postgres_server.hpp"
 #include "tests/store/receipt_helpers.hpp"
+#include "tests/store/test_driver.hpp"
 
 namespace pullwire {
 
@@ -113,6 +114,33 @@ struct PostgresBackend {
   PostgresServer server;
   std::unique_ptr<PGconn, decltype(&PQfinish)> connection{
       PQconnectdb(server.get_connection_string().c_str()), PQfinish};
+};
+
+/// Its consumers use a TestDriver.
+template <DriverStyle Style>
+struct DriverBackend : PostgresBackend {
+  Result<Consumer> open_consumer(ConsumerOptions options) {
+    return driver.open_consumer(std::move(options));
+  }
+
+  TestDriver driver{server.get_connection_string(), Style};
+};
+struct DatabaseSqlBackend : DriverBackend<DriverStyle::database_sql> {};
+struct JdbcBackend : DriverBackend<DriverStyle::jdbc> {};
+
+/// Its consumers use libpq, or else `driver`.
+struct OptionalDriverBackend : PostgresBackend {
+  Result<Consumer> open_consumer(ConsumerOptions options) {
+    if (!driver_style) {
+      return postgres::open_consumer(store_options, std::move(options));
+    }
+    driver.emplace("", *driver_style).options = store_options;
+    return driver->open_consumer(std::move(options));
+  }
+
+  postgres::StoreOptions store_options{server.get_connection_string()};
+  std::optional<DriverStyle> driver_style;
+  std::optional<TestDriver> driver;
 };
 
 template <typename Backend>

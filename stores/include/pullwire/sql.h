@@ -9,6 +9,7 @@
 #ifdef __cplusplus
 extern "C" {
 #endif
+#pragma GCC visibility push(default)
 
 struct pg_conn;
 struct sqlite3;
@@ -113,6 +114,7 @@ pullwire_status pullwire_transaction_set_reply(pullwire_transaction* transaction
 pullwire_status pullwire_transaction_get_native_handle(pullwire_transaction* transaction,
                                                        void** handle);
 
+#pragma GCC visibility pop
 #ifdef __cplusplus
 }
 #endif
