@@ -10,6 +10,7 @@
 
 #include "pullwire/audit.hpp"
 #include "pullwire/credentials.hpp"
+#include "pullwire/members.hpp"
 #include "pullwire/receipts.hpp"
 #include "pullwire/statistics.hpp"
 #include "pullwire/types.hpp"
@@ -30,6 +31,19 @@ struct SenderPolicy {
   std::uint64_t memory_quota = 0;
   /// No further message is admitted while true.
   bool paused = false;
+};
+
+/// How a receiver joins the member list of a group when it opens. One that is listed already keeps
+/// its weight, so a restart does not undo a drain.
+struct MemberOptions {
+  /// The senders' `GroupOptions::name`. Empty joins no group: programs that share a database need
+  /// not apply the same kind of messages. It needs a shared store.
+  std::string group_name;
+  /// Where the senders reach it; see GroupMember. The default is the bound `listen` addresses, so a
+  /// wildcard address or a NAT needs this. They replace those of its previous start.
+  std::vector<std::string> addresses;
+  /// Only for a receiver that is not listed yet. With 0 it joins as draining.
+  std::uint32_t weight = 1;
 };
 
 struct ReceiverOptions {
@@ -82,6 +96,7 @@ struct ReceiverOptions {
   /// It is off because a burst would overflow a queue without that rule; the receiver then reports
   /// EventKind::ingress_rule_missing. See journal/ingress-rule.md.
   bool ingress_rule = false;
+  MemberOptions member;
 };
 
 /// One received message. Move-only; may be settled from any thread and outlive its Receiver.

@@ -8,8 +8,13 @@
 //   aggregator's view:  10.(1 + path).GATEWAY  ->  10.(64 + endpoint).0.1
 //
 // In both views the destination names the gateway, so routes steer packets to its shard's device.
+//
+// A member list gives every gateway the same addresses. With lanes, a gateway therefore sends from
+// a host part of its own, which has kOwnHostFlag, and both views are equal. Its leading bits name
+// the shard, so that a few routing rules on the source address select the device.
 #pragma once
 
+#include <bit>
 #include <cstdint>
 
 namespace pullwire::lab {
@@ -18,6 +23,7 @@ inline constexpr std::uint32_t kEmulatedNetwork = 10U << 24U;
 inline constexpr std::uint32_t kFirstPathOctet = 1;
 inline constexpr std::uint32_t kFirstEndpointOctet = 64;
 inline constexpr std::uint32_t kLocalHost = 1;
+inline constexpr std::uint32_t kOwnHostFlag = 0x8000;
 
 /// Gateways bind ports from [kFirstGatewayPort, kFirstGatewayPort + kGatewayPortCount). The
 /// emulated NAT maps them into one of the kPortRangeCount - 1 following ranges after a rebinding.
@@ -41,6 +47,22 @@ constexpr std::uint32_t get_endpoint_address(std::uint32_t endpoint,
 
 constexpr std::uint32_t get_shard(std::uint32_t gateway, std::uint32_t shard_count) {
   return gateway % shard_count;
+}
+
+/// Returns how many trailing bits of an own host part number the gateways of one shard.
+constexpr std::uint32_t count_own_host_bits(std::uint32_t shard_count) {
+  return std::countr_zero(kOwnHostFlag) - std::bit_width(shard_count - 1);
+}
+
+constexpr std::uint32_t get_own_host(std::uint32_t gateway, std::uint32_t shard_count) {
+  return kOwnHostFlag | get_shard(gateway, shard_count) << count_own_host_bits(shard_count) |
+         gateway / shard_count;
+}
+
+/// The inverse of `get_own_host`.
+constexpr std::uint32_t get_own_host_gateway(std::uint32_t host, std::uint32_t shard_count) {
+  const std::uint32_t bit_count = count_own_host_bits(shard_count);
+  return (host & ((1U << bit_count) - 1)) * shard_count + ((host ^ kOwnHostFlag) >> bit_count);
 }
 
 struct FlowIdentity {

@@ -9,6 +9,7 @@
 #include "lab/load/programs.hpp"
 #include "lab/load/pullwire_transport.hpp"
 #include "lab/peers/tcp_transport.hpp"
+#include "wire/packet_header.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -34,14 +35,19 @@ Status validate_launch(const GatewayLaunch& launch, const Scenario& scenario) {
                  fmt::format("the scenario needs {} --aggregator and {} --standby addresses",
                              aggregator_count, standby_count)};
   }
+  if (launch.uplinks.size() > kMaxPathCount && !has_count(launch.uplinks, kMaxPathCount)) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("expected up to {0} --uplink addresses, or {0} for each gateway",
+                             kMaxPathCount)};
+  }
   return {};
 }
 
 /// Returns the addresses of the gateway at `position` in the process.
-std::vector<std::string> select_addresses(std::span<const std::string> addresses,
-                                          std::size_t aggregator_count, std::size_t position) {
-  if (addresses.size() > aggregator_count) {
-    addresses = addresses.subspan(position * aggregator_count, aggregator_count);
+std::vector<std::string> select_addresses(std::span<const std::string> addresses, std::size_t count,
+                                          std::size_t position) {
+  if (addresses.size() > count) {
+    addresses = addresses.subspan(position * count, count);
   }
   return {addresses.begin(), addresses.end()};
 }
@@ -50,11 +56,12 @@ Status run_gateway(const RunContext& context, const GatewayLaunch& launch, std::
                    GatewayTotals& totals, const std::stop_token& stop) {
   const std::size_t aggregator_count = context.get_scenario().aggregators.count;
   const std::size_t position = gateway - launch.first_gateway;
-  GatewayEndpoints endpoints{
-      gateway, launch.uplinks, select_addresses(launch.aggregators, aggregator_count, position),
-      select_addresses(launch.standbys, aggregator_count, position), launch.emulated};
+  GatewayEndpoints endpoints{gateway, select_addresses(launch.uplinks, kMaxPathCount, position),
+                             select_addresses(launch.aggregators, aggregator_count, position),
+                             select_addresses(launch.standbys, aggregator_count, position),
+                             launch.emulated};
   endpoints.uplinks.resize(std::clamp<std::size_t>(
-      launch.uplinks.size(), 1, context.get_scenario().gateways[gateway].paths.size()));
+      endpoints.uplinks.size(), 1, context.get_scenario().gateways[gateway].paths.size()));
   const auto transport = launch.common.transport == Transport::pullwire
                              ? open_pullwire_gateway(context, endpoints)
                              : open_tcp_gateway(context, endpoints);

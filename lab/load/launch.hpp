@@ -59,7 +59,8 @@ struct GatewayLaunch {
   std::uint32_t first_gateway = 0;
   std::uint32_t gateway_count = 1;
   /// The local IP address of each path; a gateway uses as many as it has paths.
-  /// Empty means one path, chosen by the routing table.
+  /// With more than kMaxPathCount, each gateway has that many of its own. Empty means one path,
+  /// chosen by the routing table.
   std::vector<std::string> uplinks;
   /// The "address:port" of each aggregator: one list for all gateways of the process, or one list
   /// per gateway, concatenated.

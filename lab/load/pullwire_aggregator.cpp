@@ -103,6 +103,7 @@ Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
                           .io_threads = launch.io_threads,
                           .log = context.make_logger(name)};
   spec.apply_link_options(options);
+  options.member.group_name = spec.lane_count != 0 ? kGroupName : "";
   if (spec.has_sql_store()) {
     return open_sql_aggregator(application, launch, std::move(options));
   }

@@ -40,5 +40,8 @@ Result<std::unique_ptr<AggregatorTransport>> open_pullwire_aggregator(
 Result<std::unique_ptr<AggregatorTransport>> open_sql_aggregator(AggregatorApplication& application,
                                                                  const AggregatorLaunch& launch,
                                                                  ReceiverOptions options);
+/// As `pullwire group drain --wait`, with kMemberDrainTimeout, whose expiry is no error. It repeats
+/// the edit while the database is away.
+Status drain_aggregator(const CommonLaunch& launch, std::uint32_t aggregator);
 
 }  // namespace pullwire::lab

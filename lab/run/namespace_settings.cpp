@@ -13,6 +13,7 @@ constexpr std::uint32_t kEthernetMtu = 1500;
 /// Frames that a device holds until the emulator reads them.
 constexpr std::uint32_t kDeviceQueueLength = 32'000;
 constexpr std::uint32_t kFirstRoutingTable = 100;
+constexpr std::uint32_t kFirstShardTable = 1000;
 
 template <typename... Arguments>
 void append_line(std::string& text, fmt::format_string<Arguments...> format,
@@ -80,6 +81,21 @@ void add_mptcp_endpoint(const Scenario& scenario, std::uint32_t path, std::strin
               is_backup ? " backup" : "");
 }
 
+/// Calls `add_prefix(prefix, shard)` for each range of the gateways' own addresses.
+void visit_own_prefixes(const Scenario& scenario, std::uint32_t shard_count,
+                        const auto& add_prefix) {
+  const std::uint32_t path_count =
+      scenario.aggregators.lane_count != 0 ? get_max_path_count(scenario) : 0;
+  for (std::uint32_t path = 0; path < path_count; ++path) {
+    for (std::uint32_t shard = 0; shard < shard_count; ++shard) {
+      add_prefix(fmt::format("{}/{}",
+                             format_ipv4(get_path_address(path, get_own_host(shard, shard_count))),
+                             32 - count_own_host_bits(shard_count)),
+                 shard);
+    }
+  }
+}
+
 }  // namespace
 
 std::string format_ipv4(std::uint32_t address) {
@@ -123,6 +139,12 @@ NamespaceSettings make_gateway_settings(const Scenario& scenario, Transport tran
       }
     }
   }
+  visit_own_prefixes(scenario, shard_count, [&](const std::string& prefix, std::uint32_t shard) {
+    const std::uint32_t table = kFirstShardTable + shard;
+    append_line(commands, "route add local {} dev lo", prefix);
+    append_line(commands, "rule add from {} table {}", prefix, table);
+    append_line(commands, "route replace default dev {} table {}", get_device_name(shard), table);
+  });
   return settings;
 }
 
@@ -140,6 +162,9 @@ NamespaceSettings make_aggregator_settings(const Scenario& scenario, Transport t
                   get_device_name(get_shard(gateway, shard_count)));
     }
   }
+  visit_own_prefixes(scenario, shard_count, [&](const std::string& prefix, std::uint32_t shard) {
+    append_line(settings.ip_commands, "route add {} dev {}", prefix, get_device_name(shard));
+  });
   return settings;
 }
 

@@ -7,6 +7,7 @@
 
 #include "lab/emulator/address_plan.hpp"
 #include "lab/run/namespace_settings.hpp"
+#include "wire/packet_header.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -29,12 +30,18 @@ std::string format_endpoint(const RunOptions& options, std::uint32_t endpoint, s
 }
 
 GatewayLaunch make_gateway_launch(const Scenario& scenario, const RunOptions& options,
-                                  std::uint32_t first_gateway, std::uint32_t gateway_count) {
+                                  std::uint32_t shard_count, std::uint32_t first_gateway,
+                                  std::uint32_t gateway_count) {
   GatewayLaunch launch{.common = options.launch,
                        .first_gateway = first_gateway,
                        .gateway_count = gateway_count,
                        .emulated = !options.is_direct};
+  const bool has_own_hosts = scenario.aggregators.lane_count != 0 && !options.is_direct;
   for (std::uint32_t gateway = first_gateway; gateway < first_gateway + gateway_count; ++gateway) {
+    for (std::uint32_t path = 0; has_own_hosts && path < kMaxPathCount; ++path) {
+      launch.uplinks.push_back(
+          format_ipv4(get_path_address(path, get_own_host(gateway, shard_count))));
+    }
     for (auto path = static_cast<std::uint32_t>(launch.uplinks.size());
          path < scenario.gateways[gateway].paths.size(); ++path) {
       launch.uplinks.push_back(format_ipv4(options.is_direct
@@ -42,8 +49,8 @@ GatewayLaunch make_gateway_launch(const Scenario& scenario, const RunOptions& op
                                                : get_path_address(path)));
     }
     for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count; ++aggregator) {
-      launch.aggregators.push_back(
-          format_endpoint(options, get_endpoint(aggregator, false), gateway));
+      launch.aggregators.push_back(format_endpoint(options, get_endpoint(aggregator, false),
+                                                   has_own_hosts ? kLocalHost : gateway));
       if (scenario.aggregators.standby) {
         launch.standbys.push_back(
             format_endpoint(options, get_endpoint(aggregator, true), gateway));
@@ -76,7 +83,7 @@ Status Node::restart_if_due() {
   return kill_count == 0 && !is_closing ? start_process() : Status();
 }
 
-NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
+NodeSet make_nodes(const Scenario& scenario, const RunOptions& options, std::uint32_t shard_count,
                    const ProcessEnvironment& aggregator_environment,
                    const ProcessEnvironment& gateway_environment) {
   NodeSet nodes;
@@ -96,13 +103,15 @@ NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
              fmt::format("{} {}", launch.is_standby ? "standby" : "aggregator", launch.aggregator),
          .arguments = make_arguments(launch),
          .environment = aggregator_environment,
-         .state_directory = get_aggregator_state_directory(state_directory, launch.aggregator)});
+         .state_directory = get_aggregator_state_directory(state_directory, launch.aggregator),
+         .kill_count = launch.aggregator < scenario.aggregators.count_initial_members() ? 0U : 1U});
   }
 
   const auto gateway_count = static_cast<std::uint32_t>(scenario.gateways.size());
   for (std::uint32_t first = 0; first < gateway_count; first += options.gateways_per_process) {
-    const GatewayLaunch launch = make_gateway_launch(
-        scenario, options, first, std::min(options.gateways_per_process, gateway_count - first));
+    const GatewayLaunch launch =
+        make_gateway_launch(scenario, options, shard_count, first,
+                            std::min(options.gateways_per_process, gateway_count - first));
     nodes.gateways.push_back(
         {.name = fmt::format("gateway {}", launch.first_gateway),
          .arguments = make_arguments(launch),

@@ -14,7 +14,7 @@ struct Node {
   /// The transport's state, which a kill event keeps, restores or deletes.
   std::filesystem::path state_directory;
   ChildProcess process;
-  /// The number of kill and stop events in effect.
+  /// The number of kill and stop events in effect. A member that is not added yet has one.
   std::uint32_t kill_count = 0;
   std::uint32_t pause_count = 0;
   /// A stop event has sent SIGTERM, and the process has not been reaped.
@@ -32,8 +32,9 @@ struct NodeSet {
   std::vector<Node> gateways;
 };
 
-/// Returns nodes that are not started yet. `options.launch` is complete.
-NodeSet make_nodes(const Scenario& scenario, const RunOptions& options,
+/// Returns nodes that are not started yet. `options.launch` is complete. `shard_count` is the
+/// emulator's.
+NodeSet make_nodes(const Scenario& scenario, const RunOptions& options, std::uint32_t shard_count,
                    const ProcessEnvironment& aggregator_environment,
                    const ProcessEnvironment& gateway_environment);
 

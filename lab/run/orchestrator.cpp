@@ -77,6 +77,7 @@ Orchestrator::Orchestrator(const Scenario& scenario, RunOptions options, RunCont
 Status Orchestrator::start_processes() {
   ProcessEnvironment aggregators{.log_descriptor = log_descriptor_};
   ProcessEnvironment gateways = aggregators;
+  std::uint32_t shard_count = 1;
   if (options_.is_direct) {
     const CpuPlan cpus = make_direct_cpu_plan(scenario_, list_usable_cpus(), options_.io_threads);
     aggregators.cpus = cpus.aggregators;
@@ -94,6 +95,7 @@ Status Orchestrator::start_processes() {
       return network.error();
     }
     network_ = *std::move(network);
+    shard_count = cpus->shard_count;
     // Kills, snapshots and restarts must not take a polling thread's CPU.
     std::vector<unsigned> own_cpus = cpus->gateways;
     own_cpus.insert(own_cpus.end(), cpus->aggregators.begin(), cpus->aggregators.end());
@@ -112,12 +114,13 @@ Status Orchestrator::start_processes() {
     }
     options_.launch.database = database_->get_connection_string();
   }
-  nodes_ = make_nodes(scenario_, options_, aggregators, gateways);
+  nodes_ = make_nodes(scenario_, options_, shard_count, aggregators, gateways);
   fmt::print(stderr, "Starting {} aggregator and {} gateway processes.\n",
              nodes_.aggregators.size(), nodes_.gateways.size());
+  const auto running_count = std::ranges::count(nodes_.aggregators, 0U, &Node::kill_count);
   if (Status status = start_nodes(
           nodes_.aggregators,
-          [&] { return control_.count_ready_aggregators() == nodes_.aggregators.size(); });
+          [&] { return std::cmp_equal(control_.count_ready_aggregators(), running_count); });
       !status) {
     return status;
   }
@@ -131,7 +134,7 @@ Status Orchestrator::start_processes() {
 
 Status Orchestrator::start_nodes(std::vector<Node>& nodes, const std::function<bool()>& are_ready) {
   for (Node& node : nodes) {
-    if (Status status = node.start_process(); !status) {
+    if (Status status = node.restart_if_due(); !status) {
       return status;
     }
   }
@@ -197,7 +200,7 @@ Status Orchestrator::start_competing_flows(Instant origin) {
 }
 
 Status Orchestrator::watch_load(Instant origin, DatabaseEvents& database_events) {
-  ProcessEvents events(scenario_, origin, nodes_, metadata_.copy_losses);
+  ProcessEvents events(scenario_, options_.launch, origin, nodes_, metadata_.copy_losses);
   const Duration progress_interval = from_seconds(2 * scenario_.time_dilation);
   Duration next_progress = progress_interval;
   while (true) {

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "lab/load/pullwire_transport.hpp"
+
 namespace pullwire::lab {
 namespace {
 
@@ -17,6 +19,12 @@ fs::path get_snapshot_path(const Node& node, std::size_t event_index) {
 Status convert_file_error(const std::error_code& error, const fs::path& path) {
   return error ? Error{ErrorCode::storage, fmt::format("{}: {}", path.native(), error.message())}
                : Status();
+}
+
+void stop_node(Node& node) {
+  ++node.kill_count;
+  node.is_closing = true;
+  node.process.send_signal(SIGTERM);
 }
 
 }  // namespace
@@ -37,9 +45,13 @@ Status check_process_events(const Scenario& scenario, const RunOptions& options)
   return {};
 }
 
-ProcessEvents::ProcessEvents(const Scenario& scenario, Instant origin, NodeSet& nodes,
-                             std::vector<CopyLoss>& copy_losses)
-    : scenario_(scenario), origin_(origin), nodes_(nodes), copy_losses_(copy_losses) {
+ProcessEvents::ProcessEvents(const Scenario& scenario, const CommonLaunch& launch, Instant origin,
+                             NodeSet& nodes, std::vector<CopyLoss>& copy_losses)
+    : scenario_(scenario),
+      launch_(launch),
+      origin_(origin),
+      nodes_(nodes),
+      copy_losses_(copy_losses) {
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
     if (!event.is_aggregator_fault() && !event.is_gateway_fault()) {
@@ -63,6 +75,10 @@ ProcessEvents::Step ProcessEvents::get_first_step(const Event& event) {
   switch (event.kind) {
     case EventKind::stop_aggregator:
       return Step::stop;
+    case EventKind::add_member:
+      return Step::restart;
+    case EventKind::remove_member:
+      return Step::drain;
     case EventKind::kill_aggregator:
     case EventKind::kill_gateways:
       return Step::kill;
@@ -76,6 +92,35 @@ Status ProcessEvents::apply_due_actions() {
     if (Status status = apply_action(actions_.front()); !status) {
       return status;
     }
+  }
+  return finish_drains();
+}
+
+Status ProcessEvents::start_drain(std::uint32_t aggregator) {
+  Result<ChildProcess> process = ChildProcess::start_function(
+      {.log_descriptor = nodes_.aggregators[aggregator].environment.log_descriptor},
+      [&] { return drain_aggregator(launch_, aggregator); });
+  if (!process) {
+    return process.error();
+  }
+  drains_[aggregator] = *std::move(process);
+  return {};
+}
+
+Status ProcessEvents::finish_drains() {
+  for (auto entry = drains_.begin(); entry != drains_.end();) {
+    auto& [aggregator, process] = *entry;
+    if (process.is_running()) {
+      ++entry;
+      continue;
+    }
+    Node& node = nodes_.aggregators[aggregator];
+    if (const Status exit = process.wait_for_exit(kNever); !exit) {
+      return Error{ErrorCode::closed,
+                   fmt::format("the drain of {} {}", node.name, exit.error().message)};
+    }
+    stop_node(node);
+    entry = drains_.erase(entry);
   }
   return {};
 }
@@ -99,9 +144,9 @@ Status ProcessEvents::apply_action(const Action& action) {
     } else if (action.step == Step::kill) {
       status = finish_kill(node, index, action.event_index);
     } else if (action.step == Step::stop) {
-      ++node.kill_count;
-      node.is_closing = true;
-      node.process.send_signal(SIGTERM);
+      stop_node(node);
+    } else if (action.step == Step::drain) {
+      status = start_drain(index);
     } else if (action.step == Step::restart) {
       --node.kill_count;
       status = node.restart_if_due();

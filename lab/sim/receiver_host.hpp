@@ -26,6 +26,8 @@ struct ReceiverHostConfig {
   /// The budget is audited after a shard's iteration once this long has passed.
   Duration audit_interval{};
   ApplicationTraits traits;
+  /// If set, each start joins the lab's group with this entry.
+  std::optional<GroupMember> member;
 };
 
 enum class StopCause : std::uint8_t {
@@ -54,7 +56,7 @@ class ReceiverHost final : public Host {
   ReceiverHost(Environment& environment, ReceiverHostConfig config,
                ReceiverApplication& application);
 
-  /// Opens the receipt store. After an error the process stays dead.
+  /// Opens the receipt store, and joins the group. After an error the process stays dead.
   Status start_process();
   /// A change applies from the next start.
   ApplicationTraits& access_traits() { return config_.traits; }

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "lab/load/member_drain.hpp"
 #include "lab/load/workload.hpp"
 #include "lab/sim/scenario_applications.hpp"
 #include "lab/sim/scenario_database.hpp"
@@ -81,6 +82,10 @@ class ScenarioSimulation {
       ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);
       config.shared_store = store;
       config.audit_interval = kAuditInterval;
+      if (scenario_.aggregators.lane_count != 0) {
+        config.member = {config.name,
+                         {to_string(make_receiver_address(receiver, deployment.uses_ipv6))}};
+      }
       database_.add_client(
           aggregators_.emplace_back(environment_, scenario_, config, ledger_, store.get()));
     }
@@ -88,16 +93,35 @@ class ScenarioSimulation {
   }
 
   template <typename Host>
-  void start_host(Host& host) {
-    if (const Status status = host.start_process(); !status) {
+  void check_start(const Host& host, const Status& status) {
+    if (!status) {
       environment_.report_violation(
           fmt::format("{} did not start: {}", host.get_config().name, status.error().message));
     }
   }
 
+  void start_host(SenderHost& host) { check_start(host, host.start_process()); }
+
+  /// A member that cannot join while the database is away tries again, as under a service manager.
+  void start_host(ReceiverHost& host) {
+    const Status status = host.start_process();
+    if (!status && status.error().code == ErrorCode::storage && host.get_config().member) {
+      environment_.get_loop().schedule_after(lab::kDrainPollInterval,
+                                             [this, &host] { start_after_exit(host); });
+    } else {
+      check_start(host, status);
+    }
+  }
+
   void start_processes() {
+    const lab::AggregatorSpec& spec = scenario_.aggregators;
     for (Aggregator& aggregator : aggregators_) {
-      start_host(aggregator.get_host());
+      ReceiverHost& host = aggregator.get_host();
+      if (host.get_config().index % spec.count < spec.count_initial_members()) {
+        start_host(host);
+      } else {
+        ++kill_counts_[&host];
+      }
     }
     SeededSource random = environment_.make_random();
     for (Gateway& gateway : gateways_) {
@@ -118,6 +142,12 @@ class ScenarioSimulation {
         schedule_kill(event, host, [] {});
       } else if (event.kind == lab::EventKind::stop_aggregator) {
         schedule_stop(event, host);
+      } else if (event.kind == lab::EventKind::add_member) {
+        environment_.schedule_at(event.at, [this, &host] { end_stop(host); });
+      } else if (event.kind == lab::EventKind::remove_member) {
+        environment_.schedule_at(event.at, [this, &event, &host] {
+          drain_member(host, event.at + lab::kMemberDrainTimeout);
+        });
       }
     }
     for (const std::uint32_t index : event.gateways) {
@@ -161,18 +191,37 @@ class ScenarioSimulation {
     }
   }
 
+  void begin_stop(ReceiverHost& host) {
+    ++kill_counts_[&host];
+    if (host.get_process().is_alive()) {
+      host.begin_drain(lab::kAggregatorCloseTimeout);
+    }
+  }
+
+  void end_stop(ReceiverHost& host) {
+    --kill_counts_[&host];
+    start_after_exit(host);
+  }
+
   void schedule_stop(const lab::Event& event, ReceiverHost& host) {
-    environment_.schedule_at(event.at, [this, &host] {
-      ++kill_counts_[&host];
-      if (host.get_process().is_alive()) {
-        host.begin_drain(lab::kAggregatorCloseTimeout);
-      }
-    });
+    environment_.schedule_at(event.at, [this, &host] { begin_stop(host); });
     if (event.length) {
-      environment_.schedule_at(event.get_end(), [this, &host] {
-        --kill_counts_[&host];
-        start_after_exit(host);
-      });
+      environment_.schedule_at(event.get_end(), [this, &host] { end_stop(host); });
+    }
+  }
+
+  /// Stops the member once it carries nothing, or at `deadline`.
+  void drain_member(ReceiverHost& host, Duration deadline) {
+    const ReceiverHostConfig& config = host.get_config();
+    const Result<bool> is_drained = lab::advance_drain(*config.shared_store, config.name);
+    if (!(is_drained && *is_drained) && environment_.get_elapsed() < deadline) {
+      environment_.get_loop().schedule_after(
+          lab::kDrainPollInterval, [this, &host, deadline] { drain_member(host, deadline); });
+    } else if (is_drained) {
+      begin_stop(host);
+    } else {
+      environment_.report_violation(
+          fmt::format("the drain of {} failed: {}", config.name, is_drained.error().message));
     }
   }
 

@@ -146,6 +146,7 @@ inline pullwire_message_id convert_id(const MessageId& id) {
 
 /// Encodes the NUL bytes of a peer's name, so that it fits a C string. UTF-8 text is unchanged.
 std::string escape_name(std::string_view name);
+std::string unescape_name(const char* text);
 
 /// The result borrows the strings of `receipt`, whose outbox and connection names must be escaped.
 pullwire_receipt convert_receipt(const Receipt& receipt);

@@ -143,6 +143,8 @@ class CallbackReceiptStore final : public ReceiptStore {
 /// Never occurs in UTF-8. The next byte is the complement of the escaped one.
 constexpr char kEscapeByte = '\xC0';
 
+}  // namespace
+
 std::string unescape_name(const char* text) {
   std::string name;
   bool is_escaped = false;
@@ -157,8 +159,6 @@ std::string unescape_name(const char* text) {
   }
   return name;
 }
-
-}  // namespace
 
 std::string escape_name(std::string_view name) {
   std::string text;

@@ -81,6 +81,10 @@ ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source
   assign_if_set(options.audit.max_size, source.audit_max_size);
   assign_if_set(options.max_connections, source.max_connections);
   options.ingress_rule = read_bool(source.ingress_rule);
+  options.member = {
+      read_optional_string(source.member_group_name),
+      read_strings(source.member_addresses, source.member_address_count, "member_addresses"),
+      static_cast<std::uint32_t>(std::clamp<std::uint64_t>(source.member_weight, 1, UINT32_MAX))};
   if (read_bool(source.has_standing_credit)) {
     options.standing_credit = source.standing_credit;
   }

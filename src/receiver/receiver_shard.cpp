@@ -286,6 +286,14 @@ void ReceiverShard::set_audit_sink(AuditSink* audit) {
   context_->audit = audit;
 }
 
+void ReceiverShard::enable_fleet_reports(std::string receiver_name, bool has_joined,
+                                         std::function<WallTime()> read_wall_clock) {
+  context_->fleet_writer.emplace(FleetConfig{std::move(receiver_name), context_->shard_index,
+                                             context_->budget.get_config().shard_count, has_joined,
+                                             std::move(read_wall_clock)},
+                                 context_->member_lists);
+}
+
 void ReceiverShard::set_suspended_time(Duration suspended_time) {
   context_->queue.set_suspended_time(suspended_time);
 }
@@ -316,6 +324,9 @@ std::unique_ptr<StoreRequest> ReceiverShard::take_store_request(Instant now) {
   request = request ? std::move(request) : context_->tag_writer.take_request(now);
   request = request ? std::move(request)
                     : context_->reports.take_request(now, context_->queue.is_store_shared());
+  if (!request && context_->fleet_writer) {
+    request = context_->fleet_writer->take_request(now, context_->attached_connection_count);
+  }
   return request ? std::move(request) : watcher_->take_request(now);
 }
 
@@ -395,6 +406,9 @@ bool ReceiverShard::is_drained() const {
 
 void ReceiverShard::end_ownerships() {
   has_ended_ownerships_ = true;
+  if (context_->fleet_writer) {
+    context_->fleet_writer->begin_close();
+  }
   for (const auto& [key, record] : context_->records) {
     record->begin_drain();
   }
@@ -403,7 +417,8 @@ void ReceiverShard::end_ownerships() {
 bool ReceiverShard::has_finished_writes() const {
   const ReceiptWriter& writer = context_->receipt_writer;
   return has_ended_ownerships_ && (writer.empty() || writer.has_failed()) &&
-         !context_->tag_writer.is_writing() && !context_->reports.is_writing();
+         !context_->tag_writer.is_writing() && !context_->reports.is_writing() &&
+         (!context_->fleet_writer || context_->fleet_writer->is_closed());
 }
 
 void ReceiverShard::close(Instant now, TransmitQueue& output) {

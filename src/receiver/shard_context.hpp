@@ -9,7 +9,7 @@
 #include "handshake/session_reset.hpp"
 #include "receiver/delay_reporter.hpp"
 #include "receiver/delivery/delivery_queue.hpp"
-#include "receiver/fleet/member_list_cache.hpp"
+#include "receiver/fleet/fleet_writer.hpp"
 #include "receiver/ownership/connection_record.hpp"
 #include "receiver/ownership/fenced_messages.hpp"
 #include "receiver/ownership/report_tracker.hpp"
@@ -44,6 +44,8 @@ struct ShardContext {
   bool is_draining = false;
   StoreAvailability store_availability;
   MemberListCache member_lists;
+  /// Empty unless the store is shared.
+  std::optional<FleetWriter> fleet_writer;
   /// How long the latest datagram had been in the socket buffer when the previous read left it
   /// there.
   Duration socket_wait{};
@@ -72,6 +74,8 @@ struct ShardContext {
   DeliveryList spare_deliveries;
   /// Deliveries that have not come back.
   std::size_t unsettled_count = 0;
+  /// The number of ReceiverConnections.
+  std::size_t attached_connection_count = 0;
   std::vector<Event> events;
   /// Optional.
   AuditSink* audit = nullptr;

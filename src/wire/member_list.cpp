@@ -8,9 +8,6 @@ namespace {
 enum class ListType : std::uint64_t { version = 1, member = 2 };
 enum class MemberType : std::uint64_t { name = 1, weight = 2, address = 3 };
 
-/// A DNS name with a final dot, a colon and a port.
-constexpr std::size_t kMaxTextSize = 260;
-
 bool is_printable(std::string_view text) {
   return !text.empty() && std::ranges::all_of(text, [](char character) {
     return character > ' ' && character <= '~';
@@ -22,13 +19,13 @@ GroupMember read_member(ByteReader& reader) {
   read_parameters<MemberType>(reader, [&](MemberType type, ByteReader& value) {
     switch (type) {
       case MemberType::name:
-        member.name = read_remaining_text(value, kMaxTextSize);
+        member.name = read_remaining_text(value, kMaxMemberTextSize);
         break;
       case MemberType::weight:
         member.weight = static_cast<std::uint32_t>(value.read_varint(kMaxMemberWeight));
         break;
       case MemberType::address:
-        member.addresses.push_back(read_remaining_text(value, kMaxTextSize));
+        member.addresses.push_back(read_remaining_text(value, kMaxMemberTextSize));
         break;
     }
   });

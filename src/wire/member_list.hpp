@@ -11,6 +11,8 @@ namespace pullwire {
 
 inline constexpr std::size_t kMaxListedMemberCount = 256;
 inline constexpr std::size_t kMaxMemberAddressCount = 16;
+/// Of a name or an address: a DNS name with a final dot, a colon and a port.
+inline constexpr std::size_t kMaxMemberTextSize = 260;
 /// The bound on an encoded list.
 inline constexpr std::size_t kMaxMemberListSize = 32 * 1024;
 

@@ -27,7 +27,11 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(StoredRow), 72U);
   EXPECT_EQ(sizeof(RowRange), 72U);
   EXPECT_EQ(sizeof(SenderPolicy), 32U);
-  EXPECT_EQ(sizeof(ReceiverOptions), 312U);
+  EXPECT_EQ(sizeof(GroupMember), 64U);
+  EXPECT_EQ(sizeof(MemberOptions), 64U);
+  EXPECT_EQ(sizeof(MemberStatus), 120U);
+  EXPECT_EQ(sizeof(GatewayStatus), 216U);
+  EXPECT_EQ(sizeof(ReceiverOptions), 376U);
   EXPECT_EQ(sizeof(Message), 24U);
   EXPECT_EQ(sizeof(Receiver), 8U);
   EXPECT_EQ(sizeof(Error), 40U);

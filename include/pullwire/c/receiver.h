@@ -43,6 +43,11 @@ typedef struct pullwire_receiver_options {
   const char* audit_directory;
   uint64_t audit_max_size;
   bool ingress_rule;
+  /* See MemberOptions. */
+  const char* member_group_name;
+  const char* const* member_addresses;
+  size_t member_address_count;
+  uint64_t member_weight;
 } pullwire_receiver_options;
 
 typedef struct pullwire_sender_policy {

@@ -13,8 +13,8 @@ void MemberListCache::apply_read(std::uint64_t generation, const std::optional<M
   has_changed_ = true;
   row_ = *row;
   lists_.clear();
-  for (const auto& [group_name, list] : row_.groups) {
-    lists_[group_name] = std::make_shared<CachedMemberList>(list);
+  for (const GroupList& group : row_.groups) {
+    lists_[group.group_name] = std::make_shared<CachedMemberList>(group.list);
   }
 }
 
@@ -22,6 +22,12 @@ const std::shared_ptr<const CachedMemberList>& MemberListCache::get_list(
     const std::string& group_name) const {
   const auto found = lists_.find(group_name);
   return found != lists_.end() ? found->second : empty_list_;
+}
+
+bool MemberListCache::has_member(const std::string& name) const {
+  return std::ranges::any_of(row_.groups, [&](const GroupList& group) {
+    return std::ranges::binary_search(group.list.members, name, {}, &GroupMember::name);
+  });
 }
 
 }  // namespace pullwire

@@ -27,6 +27,8 @@ class MemberListCache {
   bool take_change() { return std::exchange(has_changed_, false); }
   /// Returns an empty list for a group that the store lacks.
   const std::shared_ptr<const CachedMemberList>& get_list(const std::string& group_name) const;
+  /// Returns whether the list of any group has `name`.
+  bool has_member(const std::string& name) const;
 
  private:
   std::uint64_t generation_ = 0;

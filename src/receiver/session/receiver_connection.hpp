@@ -1,6 +1,7 @@
 // One attached connection at the receiver: its messages from admission to their outcomes.
 #pragma once
 
+#include "base/scoped_count.hpp"
 #include "receiver/ownership/attach_queue.hpp"
 #include "receiver/session/admission.hpp"
 #include "receiver/session/outcome_log.hpp"
@@ -92,6 +93,7 @@ class ReceiverConnection {
   void count_sender_entries(Instant now, std::size_t frame_count);
 
   ShardContext& context_;
+  const ScopedCount attached_count_{context_.attached_connection_count};
   ReceiverSession& session_;
   SenderRecord& sender_;
   const std::shared_ptr<ConnectionRecord> record_;

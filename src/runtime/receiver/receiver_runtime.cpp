@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <system_error>
 
+#include "runtime/fleet.hpp"
 #include "runtime/options.hpp"
+#include "store/fleet/member_edits.hpp"
 
 namespace pullwire {
 namespace {
@@ -34,6 +36,14 @@ Status validate_options(const ReceiverOptions& options) {
   if (options.io_threads > kMaxIoThreadCount) {
     return Error{ErrorCode::invalid_argument, fmt::format("io_threads is {}; expected at most {}",
                                                           options.io_threads, kMaxIoThreadCount)};
+  }
+  if (!options.member.group_name.empty() && !options.receipts->is_shared()) {
+    return Error{ErrorCode::invalid_argument,
+                 "member.group_name needs a receipt store that the members share, such as "
+                 "PostgreSQL or SQLite"};
+  }
+  if (options.member.group_name.empty() && !options.member.addresses.empty()) {
+    return Error{ErrorCode::invalid_argument, "member.addresses needs member.group_name"};
   }
   if (Status status = validate_audit_options(options.audit); !status) {
     return status;
@@ -87,6 +97,15 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
     return listeners.error();
   }
   config.socket_buffer = listeners->read_receive_capacity();
+  const std::string group_name = options.member.group_name;
+  const std::shared_ptr<ReceiptStore> store = options.receipts;
+  const Result<GroupMember> member =
+      group_name.empty()
+          ? GroupMember{options.credentials.name()}
+          : make_own_member(options.member, options.credentials.name(), listeners->get_addresses());
+  if (!member) {
+    return member.error();
+  }
   auto audit_log = AuditLog::open(options.audit, options.log);
   if (!audit_log) {
     return audit_log.error();
@@ -94,6 +113,10 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
   auto runtime = std::make_unique<ReceiverRuntime>(std::move(options), config,
                                                    std::move(*listeners), partition_count);
   runtime->audit_log_ = std::move(*audit_log);
+  for (std::uint32_t index = 0; store->is_shared() && index < config.shard_count; ++index) {
+    runtime->core_.get_shard(index).enable_fleet_reports(member->name, !group_name.empty(),
+                                                         std::chrono::system_clock::now);
+  }
   if (config.socket_buffer < config.link_buffer) {
     runtime->logger_.write_line(
         LogLevel::warning,
@@ -108,10 +131,30 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
         Error{ErrorCode::limit_exceeded,
               fmt::format("cannot start a thread of the receiver: {}", error.code().message())};
   }
+  // Senders try a listed member at once, so it joins when it answers.
+  if (status && !group_name.empty()) {
+    status = runtime->join_group(*store, group_name, *member);
+  }
   if (!status) {
     return status.error();
   }
   return runtime;
+}
+
+Status ReceiverRuntime::join_group(ReceiptStore& store, const std::string& group_name,
+                                   const GroupMember& member) {
+  const Status status = pullwire::join_group(store, group_name, member);
+  if (status) {
+    return {};
+  }
+  const Error error{status.error().code, fmt::format("cannot join group \"{}\": {}", group_name,
+                                                     status.error().message)};
+  if (error.code != ErrorCode::corrupt_storage) {
+    return error;
+  }
+  // The senders keep their copies of a damaged list, so the receiver is still of use.
+  logger_.write_line(LogLevel::error, error.message);
+  return {};
 }
 
 ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& config,

@@ -43,6 +43,7 @@ class ReceiverRuntime : public ProcessBound {
   Status close(Duration timeout, Duration min_write_time);
   /// Throws std::system_error if a thread cannot be created.
   Status start_threads(std::uint32_t shard_count);
+  Status join_group(ReceiptStore& store, const std::string& group_name, const GroupMember& member);
   void attach_sender(std::uint32_t server_index, IncomingHandshake handshake);
   /// Asks `authorize` again about each sender.
   void authorize_senders();

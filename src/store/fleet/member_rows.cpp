@@ -1,17 +1,61 @@
 #include "store/fleet/member_rows.hpp"
 
+#include "pullwire/fleet.hpp"
+
 namespace pullwire {
+namespace {
+
+/// A receiver has at most this many I/O threads.
+constexpr std::size_t kMaxShardCount = 64;
+
+Result<std::optional<MemberRow>> load_member_row(ReceiptStore& store) {
+  std::optional<MemberRow> row;
+  const Status status = run_transaction(
+      store, TransactionKind::read, [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
+        const CachedRow& cached = cache.request_row(make_member_key());
+        Status loaded = cache.load_rows();
+        row = read_member_row(cached);
+        return loaded;
+      });
+  return status ? Result(std::move(row)) : status.error();
+}
+
+/// `rows` are the member's load rows, ascending by shard index.
+void add_load(const std::vector<StoredRow>& rows, MemberStatus& status) {
+  std::vector<MemberLoadRow> loads;
+  for (const StoredRow& row : rows) {
+    if (const std::optional<RowContent> content = decode_row(row.key, row)) {
+      loads.push_back(std::get<MemberLoadRow>(*content));
+    }
+  }
+  if (loads.empty()) {
+    return;
+  }
+  const MemberLoadRow latest = std::ranges::max(loads, {}, &MemberLoadRow::report_time);
+  status.report_time = latest.report_time;
+  for (const MemberLoadRow& load : loads) {
+    // A row with another count is from an earlier start.
+    status.connection_count += load.shard_count == latest.shard_count ? load.connection_count : 0;
+  }
+}
+
+}  // namespace
 
 std::string make_member_key() {
   return {static_cast<char>(RowKind::members)};
 }
 
-std::optional<MemberRow> take_member_row(CachedRow& cached) {
+std::optional<MemberRow> read_member_row(const CachedRow& cached) {
   if (cached.is_damaged) {
     return std::nullopt;
   }
-  auto* row = cached.find_content<MemberRow>();
-  return row != nullptr ? std::move(*row) : MemberRow();
+  const auto* row = std::get_if<MemberRow>(&cached.content);
+  return row != nullptr ? *row : MemberRow();
+}
+
+Error make_damaged_members_error() {
+  return {ErrorCode::corrupt_storage,
+          "the member lists of the store are damaged; add each member again, with its addresses"};
 }
 
 Result<AttachBatchResult> attach_with_members(ReceiptStore& store,
@@ -20,16 +64,11 @@ Result<AttachBatchResult> attach_with_members(ReceiptStore& store,
   if (std::ranges::any_of(operations, [](const AttachOperation& operation) {
         return operation.request.member_list_digest.has_value();
       })) {
-    const Status status = run_transaction(
-        store, TransactionKind::read, [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
-          CachedRow& cached = cache.request_row(make_member_key());
-          Status loaded = cache.load_rows();
-          result.members = take_member_row(cached);
-          return loaded;
-        });
-    if (!status) {
-      return status.error();
+    auto members = load_member_row(store);
+    if (!members) {
+      return members.error();
     }
+    result.members = std::move(*members);
   }
   auto attaches = attach_connections(store, operations);
   if (!attaches) {
@@ -37,6 +76,31 @@ Result<AttachBatchResult> attach_with_members(ReceiptStore& store,
   }
   result.attaches = std::move(*attaches);
   return result;
+}
+
+Result<std::vector<MemberStatus>> list_group_members(ReceiptStore& store) {
+  const auto row = load_member_row(store);
+  if (!row || !*row) {
+    return row ? make_damaged_members_error() : row.error();
+  }
+  std::vector<MemberStatus> statuses;
+  std::vector<RowRange> ranges;
+  for (const GroupList& group : (*row)->groups) {
+    for (const GroupMember& member : group.list.members) {
+      statuses.push_back({group.group_name, member});
+      ranges.push_back(
+          make_prefix_range(make_sender_key(RowKind::member_load, member.name), kMaxShardCount));
+    }
+  }
+  const auto transaction = store.begin_transaction(TransactionKind::read);
+  const auto loads = transaction ? list_ranges(**transaction, ranges) : transaction.error();
+  if (!loads) {
+    return loads.error();
+  }
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    add_load((*loads)[index], statuses[index]);
+  }
+  return statuses;
 }
 
 }  // namespace pullwire

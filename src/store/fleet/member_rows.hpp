@@ -1,4 +1,4 @@
-// Reads the row that has the member lists of all groups of a store.
+// Reads the row that has the member lists of all groups of a store, and the members' loads.
 #pragma once
 
 #include "store/receipts/row_cache.hpp"
@@ -9,7 +9,8 @@ namespace pullwire {
 std::string make_member_key();
 
 /// Takes the loaded row of `make_member_key`. Returns nothing if it is damaged.
-std::optional<MemberRow> take_member_row(CachedRow& cached);
+std::optional<MemberRow> read_member_row(const CachedRow& cached);
+Error make_damaged_members_error();
 
 struct AttachBatchResult {
   /// Set if a request asks for its member list, unless the row is damaged.

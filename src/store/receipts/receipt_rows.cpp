@@ -134,10 +134,17 @@ void visit_fields(auto& visit, Is<ContestRow> auto& row) {
   visit(row.latest_mark);
 }
 void visit_fields(auto& visit, Is<GroupList> auto& group) {
-  visit(group.group_name, group.list);
+  visit(group.group_name, group.list, group.joined_names);
 }
 void visit_fields(auto& visit, Is<MemberRow> auto& row) {
   visit(row.groups);
+}
+void visit_fields(auto& visit, Is<MemberLoadRow> auto& row) {
+  visit(row.report_time, row.shard_count, row.connection_count);
+}
+void visit_fields(auto& visit, Is<GatewayRow> auto& row) {
+  visit(row.receiver_name, row.first_contact_time, row.contact_time, row.has_durable_outbox,
+        row.report);
 }
 
 class RowEncoder {
@@ -165,10 +172,12 @@ class RowEncoder {
     output_.append(text);
   }
   void write_field(const std::string& text) { write_field(std::string_view(text)); }
-  void write_field(const MemberList& list) {
-    const std::vector<std::byte> bytes = encode_member_list(list);
+  void write_field(const std::vector<std::byte>& bytes) {
     write_field(std::string_view(reinterpret_cast<const char*>(bytes.data()), bytes.size()));
   }
+  void write_field(const MemberList& list) { write_field(encode_member_list(list)); }
+  void write_field(const GatewayReport& report) { write_field(encode_gateway_report(report)); }
+  void write_field(WallTime time) { write_field(to_microseconds(time.time_since_epoch())); }
   /// Writes each series of equal differences once, with its length.
   void write_field(const std::vector<StreamReceipts::Tag>& tags) {
     // The differences of the sequence and the value, and how often they occur.
@@ -260,12 +269,20 @@ class RowDecoder {
   }
   void read_field(UniqueId& id) { id = input_.read_fixed<UniqueId>(); }
   void read_field(std::string& text) { text = input_.read_string(SIZE_MAX); }
-  void read_field(MemberList& list) {
-    if (auto decoded = decode_member_list(input_.read_bytes(input_.read_varint()))) {
-      list = std::move(*decoded);
+  /// Reads a string with the wire's encoding of `value`.
+  void read_encoded(auto& value, const auto& decode) {
+    if (auto decoded = decode(input_.read_bytes(input_.read_varint()))) {
+      value = std::move(*decoded);
     } else {
       input_.mark_invalid();
     }
+  }
+  void read_field(MemberList& list) { read_encoded(list, decode_member_list); }
+  void read_field(GatewayReport& report) { read_encoded(report, decode_gateway_report); }
+  void read_field(WallTime& time) {
+    // Up to the year 2116, so that sums of times and ages do not overflow.
+    time = WallTime(std::chrono::microseconds(
+        std::min(input_.read_varint(), to_microseconds(Duration::max() / 2))));
   }
   void read_field(IntervalSet& set) {
     std::vector<Interval> ranges;
@@ -361,6 +378,10 @@ RowContent make_content(std::string_view key) {
       return key.size() > sizeof(StreamId) ? IndexRow() : RowContent();
     case RowKind::log:
       return LogRow();
+    case RowKind::gateway:
+      return GatewayRow();
+    case RowKind::member_load:
+      return MemberLoadRow();
     case RowKind::members:
       return MemberRow();
     case RowKind::reply_page:
@@ -404,6 +425,14 @@ std::string make_stream_key(const StreamId& stream_id) {
 
 std::string make_log_key(const UniqueId& log_id) {
   return make_key(RowKind::log, log_id);
+}
+
+std::string make_gateway_key(std::string_view sender_name, std::string_view outbox_name) {
+  return make_key(RowKind::gateway, sender_name, outbox_name);
+}
+
+std::string make_load_key(std::string_view receiver_name, std::uint32_t shard_index) {
+  return make_key(RowKind::member_load, receiver_name, shard_index);
 }
 
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence) {

@@ -8,12 +8,15 @@
 #include "store/receipts/stream_receipts.hpp"
 #include "store/receipts/tag_ranges.hpp"
 #include "wire/attach.hpp"
+#include "wire/gateway_report.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
 
 /// The first byte of a key. The values are stored and must not change.
 enum class RowKind : char {
+  member_load = 'a',
+  gateway = 'b',
   connection = 'c',
   fingerprint_page = 'f',
   members = 'g',
@@ -199,6 +202,8 @@ struct ContestRow {
 struct GroupList {
   std::string group_name;
   MemberList list;
+  /// The members that have added themselves, and so keep their own addresses current.
+  std::vector<std::string> joined_names;
   bool operator==(const GroupList&) const = default;
 };
 
@@ -209,10 +214,28 @@ struct MemberRow {
   bool operator==(const MemberRow&) const = default;
 };
 
+/// What one shard of a listed member carries.
+struct MemberLoadRow {
+  WallTime report_time;
+  /// The rows of higher shard indexes are from an earlier start.
+  std::uint32_t shard_count = 0;
+  std::uint64_t connection_count = 0;
+};
+
+/// The latest report of one outbox. The times are by the clocks of receivers.
+struct GatewayRow {
+  std::string receiver_name;
+  WallTime first_contact_time;
+  WallTime contact_time;
+  bool has_durable_outbox = false;
+  GatewayReport report;
+};
+
 /// `std::monostate` stands for a row that does not exist.
-using RowContent = std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow,
-                                HorizonRow, ReplyPageRow, TagRow, VerdictPageRow,
-                                FingerprintPageRow, ContestRow, LogRow, MemberRow>;
+using RowContent =
+    std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
+                 ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow, LogRow,
+                 MemberRow, MemberLoadRow, GatewayRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
@@ -225,6 +248,8 @@ std::string make_unnamed_prefix(const ConnectionKey& key);
 std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);
 std::string make_log_key(const UniqueId& log_id);
+std::string make_gateway_key(std::string_view sender_name, std::string_view outbox_name);
+std::string make_load_key(std::string_view receiver_name, std::uint32_t shard_index);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// The keys of one stream sort by `end_sequence`.
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
@@ -242,7 +267,7 @@ std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
                            const StreamId& stream_id);
 /// Takes the key of a stream row or an index row. That of a log row gives the log's id.
 StreamId get_key_stream_id(std::string_view key);
-/// Takes the key of a connection row.
+/// Takes the key of a connection row, or that of a gateway row, which has no connection name.
 ConnectionKey decode_connection_key(std::string_view key);
 /// Takes the key of a verdict page.
 std::uint64_t get_key_end_sequence(std::string_view key);

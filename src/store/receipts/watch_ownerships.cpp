@@ -17,9 +17,9 @@ Result<WatchResult> watch_ownerships(ReceiptStore& store,
   const Status status = run_transaction(
       store, TransactionKind::read, [&](ReceiptTransaction& transaction, RowCache& cache) {
         CachedRow& cached = cache.request_row(make_contest_key());
-        CachedRow& members = cache.request_row(make_member_key());
+        const CachedRow& members = cache.request_row(make_member_key());
         Status loaded = cache.load_rows();
-        result.members = take_member_row(members);
+        result.members = read_member_row(members);
         if (loaded && !cached.is_damaged) {
           const auto* row = cached.find_content<ContestRow>();
           result.contest_state = {transaction.get_incarnation(),
