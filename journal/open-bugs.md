@@ -30,8 +30,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| The oracle's bound for an expiry | Seed 520054114 at `bf6ba01` hands a message over 54 ms late. The receiver's clocks had stopped for 111 ms before the message was accepted, so its estimate of the sender's clock is late by a one-way delay. The manual excludes a stop of all clocks; the oracle excuses only one after the acceptance, and was not changed. |
-| `unknown` after a revert and rapid restarts | Seed 320000773 at `281dd21`, with a start every 11 ms. The attach of a dead start was committed after the one whose reply caused a [move](stream-moves.md). The store cannot tell it from that of a copy which has sent the messages, and abandons them. The oracle does not accept that, and was not changed. Untried: let the sender compare again before the store abandons a move. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 

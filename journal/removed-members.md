@@ -24,10 +24,34 @@ a resubmission of their batches was not flagged.
 A report-only connection attaches through the members' sessions, so it needs no handshake. It has no index and no statistics. If the application connects its name, for
 example in another group, the new connection takes over its attach state. Reports, acknowledgements and the shared tag ceiling needed no change.
 
-A new unnamed outbox asks for the connections of all unnamed ones, since it may be the successor of any.
-That misses an `outbox_behind` if the store lacks the row at that start, and a second restore returns it (seed 520045437 at `bf6ba01`). Commit `71b8674` asked at every start, and was undone:
-of two unnamed programs with one certificate, one group name and different members, the older then got `outbox_behind` at each restart, and all its messages were flagged.
-A row that appears after the first start looks the same in both cases.
+## The connections of other unnamed outboxes
+
+At first only a new unnamed outbox asked for the connections of all unnamed ones, and then compared them at every start. Both halves were wrong.
+
+- It missed an `outbox_behind` if the store lacked the predecessor's row at that start, and a second restore returned it (seed 520045437 at `bf6ba01`).
+- Of two programs with one certificate, one group name and different members, the newer got `outbox_behind` at every start, and the other's tags flagged its messages.
+
+| Option | Result |
+| --- | --- |
+| Ask at every start (`71b8674`) | Undone. It fixed the first, and spread the second to the older program. |
+| Ask whenever the store has no row of this outbox | Not built. The attach creates that row, so a lost reply would lose the list. |
+| Never compare outboxes without a common member | Not built. It is never false, but a wipe together with new member names, or with the change to lanes, would have no report and no flags. |
+| Compare each foreign connection once, whatever the members | Not built. It misses the backup of an outbox whose replacement has used a further member, which was reported before. |
+| **Compare at every start with a common member, and otherwise only older rows, until they are reported** | Chosen |
+
+A wrong guess was that a row which appears after the first start looks the same in both cases. It does not: a restore that returns the predecessor's row also removes the successor's.
+So the store numbers a group's rows as it creates them, and in every history of the store a predecessor's rows are older than its successor's. The evidence that the comparison is finished is
+in the successor's row too, so a restore removes it together with what it covers. That evidence is the report itself, which a request now has only once the outbox has synced it.
+Afterwards the attach ignores the other outbox's streams and leaves the shared tag row alone, so it no longer makes that program reconnect. The wire and the outbox's records are unchanged.
+
+Two pairs of histories remain the same for the store and for both outboxes, given no common member.
+
+- **A wipe, and the first start of a second program.** In both, a new outbox finds the rows of an outbox that may be stopped. The report stays, as for a direct connection:
+  without it, a wipe would repeat effects without a flag. It comes once, at the first start that finds a receipt.
+- **A replaced outbox that returns from a backup, and a program that restarts beside another.** In both, the two outboxes attach in turn, and each has all of its own messages. A receipt that a dead
+  predecessor's queue yields after the report is the same again. A report here would come at every start of an intact program, so there is none.
+
+`UnnamedOutboxesTest` has both sides. The simulator's groups always keep a common member, so its oracle needed no exemption.
 
 ## Cost
 

@@ -22,8 +22,8 @@ what the receiver showed by then, and a message took effect under two ids. The o
 ## The rule
 
 1. A move is a stream, a sequence and that message's fingerprint. These determine the new stream's id.
-2. The row of the former stream takes a move only if the connection's last attach is still the one whose reply caused the move. Otherwise a copy may have sent the messages since, and the store *abandons* them: they get
-   the verdict `forgotten`. A store with neither the connection's row nor the stream's has had no attach of any copy, and takes the move.
+2. The row of the former stream takes a move only if the connection's last attach is still the one whose reply caused the move. Otherwise a copy may have sent the messages since, so the sender
+   [compares again](#a-stale-move-is-compared-again). If it cannot rule that out, it *abandons* them: they get the verdict `forgotten`. A store with neither the connection's row nor the stream's has had no attach of any copy, and takes the move.
 3. A reply has the recorded moves. A sender with the same fingerprint repeats the move before it transmits, unless the former stream may have one of its messages from there on. In that case, or
    if it cannot compare the fingerprint, it abandons its messages.
 
@@ -92,9 +92,32 @@ The same code lost evidence in four more ways. A directed test showed a repeat f
 - **The outbox dropped the oldest of 64 pending moves,** which a restored store would then not get again. The sender now abandons the messages of a 65th.
 - **An abandoned message could still move,** and only the sender's memory had the abandonment. Such a message now keeps its id. Two moves without a fingerprint also counted as one, although each draws its own stream.
 
+## A stale move is compared again
+
+At first the store abandoned every move that another attach had overtaken. In seed 320000773 at `281dd21`, a reverted sender restarted every 11 ms, and the attach of a dead start was committed after
+the one whose reply caused the move. Its messages ended as `unknown`, although no copy existed.
+
+| Option | Result |
+| --- | --- |
+| Recognise the instance ids of the outbox's own earlier starts | Not built. A snapshot of such a start can be running. |
+| The store takes the move if the former stream has had no verdict since the comparison | Not built. It needs no round trip, but the discarded messages that an application still holds get their verdicts in just that time. |
+| The sender undoes the move, and compares as usual | Not built. The journal would need a record for that, and later messages already have ids in the new stream. |
+| **The reply describes the former stream, and the sender renews the move or abandons its messages** | Chosen. It costs one more attach, and one parameter of the reply. |
+
+The proof needs only that the former stream has no message of this history from the move's sequence on, and no other move of those messages. The sender checks both with the code of the first comparison, and rule 2
+then applies to the new attach. The store's fingerprints suffice, because that attach does not list the moved sequences, and so ends an ownership whose application holds one. Such a hand-over has no receipt, and
+its repeat is flagged, as after a crash. The store still abandons a stale move at once if the former stream's row is damaged, or if a moved message is already confirmed or abandoned.
+
+The directed test replays the dead start's attach at the store, since the seed has another run at every later commit.
+
+## The proof of an outcome from another store
+
+The planted bug for that rule was no longer caught, because a running sender keeps the fingerprints of confirmed messages behind a pending one, and compares them directly. After a restart it reads only those of ambiguous messages, so the rule
+is still needed. `TwoStoreRestartTest` has that history.
+
 ## Cost
 
-If a running clone attaches between a comparison and its record, the moved messages end as `unknown`, although the clone may lack them. That happened in 3 of 4,000 histories.
+Before the second comparison, the moved messages ended as `unknown` whenever a running clone attached between a comparison and its record. That happened in 3 of 4,000 histories. Now they do only if the clone may have them.
 
 The oracle first accepted such an `unknown` in any world with a clone's host, even one that never ran. It now requires both conditions of rule 2. A message moves only if a fingerprint at or before it differs, so two
 messages have had one id there. The store abandons it only if another copy has attached since the comparison, which follows the message's acceptance. That copy is a discarded run, and then a rollback

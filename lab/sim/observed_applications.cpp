@@ -305,11 +305,11 @@ void ObservedReceiver::receive_batch() {
     if (!oracle_.record_hand_over(hand_over)) {
       return;
     }
-    // docs/message-options.md allows one second. No host can know of time that it has not counted.
+    // docs/message-options.md allows one second. No host can know of time that it has not counted,
+    // and a session's estimate of its sender's clock can be older than the message.
     if (const MessageHistory& message = oracle_.get_messages()[tag];
         message.expiry_time &&
-        now > *message.expiry_time + 1001ms +
-                  host_.get_process().compute_uncounted_time(now - message.accept_time)) {
+        now > *message.expiry_time + 1001ms + host_.get_process().get_uncounted_time()) {
       environment_.report_violation(
           fmt::format("P2: handed over more than a second after its expiry (tag {})", tag));
     }

@@ -33,8 +33,8 @@ void purge_sender(ReceiptStore& store) {
   require_value(purge_receipts(store, make_sender_name(0)));
 }
 
-/// Returns another start of the sender's outbox, whose first pending message is `id`.
-TestConnection make_copy(ReceiptStore& store, const MessageId& id) {
+/// Returns a copy of the sender's outbox that has `stream_id`, and the outcomes of the snapshot.
+TestConnection make_copy(ReceiptStore& store, const StreamId& stream_id) {
   const RowRange range =
       make_prefix_range(std::string(1, static_cast<char>(RowKind::connection)), 1);
   const StoredRow row =
@@ -45,8 +45,8 @@ TestConnection make_copy(ReceiptStore& store, const MessageId& id) {
   TestConnection copy;
   copy.key = decode_connection_key(row.key);
   copy.request.has_durable_outbox = true;
-  copy.request.confirmed.insert({0, id.sequence});
-  copy.request.streams = {{id.stream_id, {0, kMaxCounter}}};
+  copy.request.confirmed.insert({0, 10});
+  copy.request.streams = {{stream_id, {0, kMaxCounter}}};
   return copy;
 }
 
@@ -54,7 +54,7 @@ TestConnection make_copy(ReceiptStore& store, const MessageId& id) {
 /// Returns how many were abandoned.
 std::size_t record_other_moves(ReceiptStore& store, const MessageId& id, std::size_t count,
                                std::uint32_t first_fingerprint = 1) {
-  TestConnection copy = make_copy(store, id);
+  TestConnection copy = make_copy(store, id.stream_id);
   std::size_t abandoned_count = 0;
   for (std::uint32_t index = 0; index < count; ++index) {
     const std::uint32_t fingerprint = first_fingerprint + index;
@@ -160,8 +160,9 @@ TEST_P(StreamMoveTest, MoveIsRecordedAfterTheLateAttachOfADeadStart) {
   // The discarded messages get their receipts between the comparison and the record.
   settle_held_messages(original_, [](std::uint64_t /*tag*/) { return true; });
   run_for(100ms);
-  edit_store(original_,
-             [&](ReceiptStore& store) { make_copy(store, original_.ids[1]).attach(store); });
+  edit_store(original_, [&](ReceiptStore& store) {
+    make_copy(store, original_.ids[1].stream_id).attach(store);
+  });
   restart_sender();
   drop_discarded_messages();
   expect_delivered(101, 3);
@@ -410,6 +411,20 @@ TEST_P(TwoStoreRevertTest, OutcomeOfTheFormerStoreProvesNoEarlierMessage) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Outboxes, TwoStoreRevertTest, testing::Bool());
+
+using TwoStoreRestartTest = TwoStoreRevertTest;
+
+TEST_P(TwoStoreRestartTest, OutcomeOfTheFormerStoreProvesNoEarlierMessage) {
+  settle_held_messages(original_, [](std::uint64_t tag) { return tag != 102; });
+  run_for(1s);
+  // The next start has the outcomes of the later messages, and has not read their fingerprints.
+  is_link_up_ = false;
+  restart_sender();
+  move_to_second_store();
+  EXPECT_EQ(sending_->outcomes.at(102), Outcome::unknown);
+}
+
+INSTANTIATE_TEST_SUITE_P(DurableOutbox, TwoStoreRestartTest, testing::Values(true));
 
 /// Message 11 is untransmitted in the snapshot, and the discarded run has had it handed over.
 class UntransmittedRevertTest : public RevertTest {

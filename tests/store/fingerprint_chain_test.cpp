@@ -126,6 +126,19 @@ TEST(FingerprintChain, NoLaterEntryProvesWhatTheBoundHasRemoved) {
   EXPECT_EQ(chain.split_run(run, kMaxCounter).proof.value, 0U);
 }
 
+TEST(FingerprintChain, AdjacentExtendedReceiptProvesNoRemovedEntry) {
+  FingerprintChain chain;
+  for (std::uint64_t sequence = 0; sequence < 2000; sequence += 4) {
+    add_message(chain, sequence, true);
+  }
+  chain.trim_runs(1000);
+  const std::uint64_t removed_end = chain.get_trimmed_end();
+  ASSERT_NE(removed_end, 0U);
+  // Such a receipt has no fingerprint of its predecessor.
+  chain.add_messages({removed_end, removed_end + 2}, {get_value(removed_end + 1)});
+  EXPECT_EQ(list_proven(chain), make_set({removed_end, removed_end + 2}));
+}
+
 TEST(FingerprintChain, TrimsOnlyCompletedRuns) {
   FingerprintChain chain;
   IntervalSet pending;

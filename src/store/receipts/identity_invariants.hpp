@@ -26,6 +26,7 @@
 //     Any other raises `outbox_behind`.
 // 11. The outbox syncs an `outbox_behind` before it transmits, since a new receipt is such a proof.
 // 12. A group compares every connection that the outbox or the store has for it.
+// 13. An unnamed outbox compares the connections of the unnamed outboxes that may be its past.
 #pragma once
 
 #include "store/receipts/receipt_rows.hpp"
