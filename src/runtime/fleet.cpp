@@ -42,7 +42,7 @@ Result<GroupMember> validate_member(const std::string& group_name, GroupMember m
           fmt::format("address '{}' has a scope, which has no meaning at a sender", address)};
     }
   }
-  member.name = parsed->config.receivers.front().name;
+  member.name = parsed->receivers.front().name;
   return member;
 }
 
