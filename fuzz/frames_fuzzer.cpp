@@ -3,6 +3,7 @@
 #include "base/datagram.hpp"
 #include "fuzz/fuzz_input.hpp"
 #include "wire/frames.hpp"
+#include "wire/gateway_report.hpp"
 #include "wire/member_list.hpp"
 
 namespace pullwire {
@@ -42,6 +43,12 @@ void write_packet(ByteWriter& writer, const SenderPacket& packet) {
   write_frames(writer, packet.connection_statuses);
   write_frames(writer, packet.write_offs);
   write_frames(writer, packet.member_list_acks);
+  write_frames(writer, packet.gateway_report);
+  if (const auto report = packet.gateway_report
+                              ? decode_gateway_report(packet.gateway_report->bytes)
+                              : std::nullopt) {
+    PW_CHECK(decode_gateway_report(encode_gateway_report(*report)) == report);
+  }
 }
 
 void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
@@ -59,6 +66,9 @@ void write_packet(ByteWriter& writer, const ReceiverPacket& packet) {
     PW_CHECK(frame->offset + frame->bytes.size() <= frame->list_size &&
              frame->list_size <= kMaxMemberListSize);
     write_frame(writer, *frame);
+    if (const Result<MemberList> list = decode_member_list(frame->bytes)) {
+      PW_CHECK(*decode_member_list(encode_member_list(*list)) == *list);
+    }
   }
 }
 

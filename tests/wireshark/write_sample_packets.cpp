@@ -104,6 +104,9 @@ void print_sender_frames(PacketPrinter& printer) {
   printer.print_frame(ConnectionFrame{200});
   printer.print_frame(AttachFrame{1, 2, 30, 4, bytes});
   printer.print_frame(DetachFrame{6, {ErrorCode::timeout, "why"}, 9});
+  printer.print_frame(MemberListFrame{1, 2, 30, 4, bytes});
+  printer.print_frame(MemberListAckFrame{1, 2, 7});
+  printer.print_frame(GatewayReportFrame{1, 2ms, bytes});
 }
 
 void print_receiver_frames(PacketPrinter& printer) {

@@ -205,6 +205,7 @@ Result<AttachReply> ConnectionAcceptor::add_connection(Instant now, ReceiverSess
       std::make_unique<ReceiverConnection>(now, context_, *session, id, request, accepted));
   accepted.record->adopt_fenced_verdicts(now);
   accepted.reply.is_open = connection.make_window(now).is_open;
+  accepted.reply.accepts_reports = context_.fleet_writer.has_value();
   if (request.member_list_digest) {
     session->subscribe_to_members(
         now, id, request.group_name,

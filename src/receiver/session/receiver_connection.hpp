@@ -22,6 +22,7 @@ class ReceiverConnection {
 
   ConnectionId get_id() const { return id_; }
   ReceiverSession& get_session() const { return session_; }
+  const ConnectionKey& get_key() const { return record_->get_source().key; }
   const FencedMessages::Attachment& get_attachment() const { return attachment_; }
   Admission& get_admission() { return admission_; }
   OutcomeLog& get_outcome_log() { return outcome_log_; }

@@ -286,6 +286,17 @@ Status ReceiverSession::handle_connection_frames(Instant now) {
       return status;
     }
   }
+  if (const auto& frame = packet.gateway_report; frame && context_.fleet_writer) {
+    const ReceiverConnection* connection = connections_.find_connection(frame->connection_id);
+    std::optional<GatewayReport> report = decode_gateway_report(frame->bytes);
+    if (!report) {
+      return make_violation("sent a malformed report");
+    }
+    if (connection != nullptr) {
+      context_.fleet_writer->add_report(connection->get_key(), connection->has_durable_outbox(),
+                                        *std::move(report), frame->age);
+    }
+  }
   for (const MemberListAckFrame& frame : packet.member_list_acks) {
     if (member_lists_.handle_ack(frame)) {
       schedule_control(now);
