@@ -159,6 +159,8 @@ Status export_claims(
   return export_claim_results(claim(claims), results);
 }
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 pullwire_receiver* pullwire_consumer_get_receiver(pullwire_consumer* consumer) {
@@ -242,5 +244,6 @@ pullwire_status pullwire_transaction_get_native_handle(pullwire_transaction* tra
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

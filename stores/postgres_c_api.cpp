@@ -15,6 +15,8 @@ postgres::StoreOptions read_database(const pullwire_postgres_options* database) 
 
 }  // namespace
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 pullwire_status pullwire_postgres_open_receipt_store(const pullwire_postgres_options* database,
@@ -53,5 +55,6 @@ pullwire_status pullwire_postgres_claim_receipts(pg_conn* connection,
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace pullwire::c_api

@@ -69,6 +69,8 @@ Error fail_transaction(pullwire_transaction& handle, const postgres::ErrorReport
 
 }  // namespace
 
+// GCC does not apply the visibility of the header to a definition in another namespace.
+#pragma GCC visibility push(default)
 extern "C" {
 
 void pullwire_sql_call_set_result(pullwire_sql_call* call, const void* data, size_t size) {
@@ -108,6 +110,7 @@ pullwire_status pullwire_transaction_fail(pullwire_transaction* transaction,
 }
 
 }  // extern "C"
+#pragma GCC visibility pop
 
 }  // namespace c_api
 }  // namespace pullwire
