@@ -11,6 +11,9 @@ list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standar
 CPP_SOURCES = $(call list_files,'*.cpp' '*.c')
 CPP_FILES = $(CPP_SOURCES) $(call list_files,'*.hpp' '*.h')
 PYTHON_FILES = $(call list_files,'*.py' '*.pyi')
+JAVA_FILES = $(filter-out %/module-info.java,$(call list_files,'*.java'))
+JAVA_LIBRARIES = junit-jupiter-api junit-jupiter-params postgresql HikariCP
+JAVA_CLASS_PATH = $(shell printf '/usr/share/java/%s.jar:' $(JAVA_LIBRARIES))build
 TIDY_SOURCES = $(CPP_SOURCES)
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
@@ -40,6 +43,8 @@ lint: install-lint-packages configure
 	@echo black; black --quiet --check --diff --line-length 100 $(PYTHON_FILES)
 	@echo flake8; flake8 --max-line-length 100 --extend-ignore E203 $(PYTHON_FILES)
 	@echo mypy; mypy --strict $(filter-out tests/%,$(PYTHON_FILES))
+	@echo checkstyle; checkstyle -c bindings/java/checkstyle.xml $(JAVA_FILES)
+	@echo javac; javac -Xlint:all -Werror -cp $(JAVA_CLASS_PATH) -d build/java-lint $(JAVA_FILES)
 	@echo shellcheck; shellcheck $(SHELL_FILES)
 	@echo links; scripts/check_links.py $(call list_files,'*.md')
 	@echo clang-tidy; echo $(TIDY_SOURCES) | \
@@ -55,8 +60,9 @@ format: install-lint-packages
 	@black --quiet --line-length 100 $(PYTHON_FILES)
 
 package: install-deb-packages configure
-	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire_installables
+	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire_installables pullwire_java
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B dist
+	cmake --install build/$(PRESET) --component java --prefix $(CURDIR)/dist
 
 clean:
 	rm -rf build dist

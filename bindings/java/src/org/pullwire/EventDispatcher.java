@@ -1,0 +1,76 @@
+package org.pullwire;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Passes events to the application's handler, and repeats a report until that has returned. */
+final class EventDispatcher {
+  private final CallbackThread callbacks;
+  private final Handler<Event> handler;
+  private final Consumer<Event> acknowledgeReport;
+  /** The reports that the handler has yet to get. */
+  private final List<Event> unhandledReports = new ArrayList<>();
+  /** Keeps a slow handler from accumulating equal WRITABLE events. */
+  private final Set<Event> queuedWritableEvents = new HashSet<>();
+
+  /** {@code handler} may be null. {@code acknowledgeReport} follows its call for a report. */
+  EventDispatcher(
+      CallbackThread callbacks, Handler<Event> handler, Consumer<Event> acknowledgeReport) {
+    this.callbacks = callbacks;
+    this.handler = handler;
+    this.acknowledgeReport = acknowledgeReport;
+  }
+
+  /** Queues the encoded events of {@code poll} for the handler, and returns them. */
+  synchronized List<Event> dispatchEvents(Supplier<byte[]> poll) {
+    List<Event> events = RecordDecoder.decodeSequence(Event.class, poll.get());
+    for (Event event : events) {
+      if (handler == null || event.kind() == EventKind.STORED
+          || event.kind() == EventKind.WRITABLE && !queuedWritableEvents.add(event)) {
+        continue;
+      }
+      if (event.kind().isReport()) {
+        unhandledReports.add(event);
+      }
+      callbacks.post(() -> callHandler(event));
+    }
+    return events;
+  }
+
+  /**
+   * The native call {@code acknowledge} covers each polled report that {@code isCovered} accepts.
+   * It is omitted while the handler has yet to get one of those; the call for that one covers all.
+   */
+  synchronized void acknowledgeHandledReports(Predicate<Event> isCovered, Runnable acknowledge) {
+    if (unhandledReports.stream().noneMatch(isCovered)) {
+      acknowledge.run();
+    }
+  }
+
+  private void callHandler(Event event) {
+    synchronized (this) {
+      queuedWritableEvents.remove(event);
+      unhandledReports.remove(event);
+    }
+    try {
+      handler.handle(event);
+    } catch (Throwable failure) {
+      if (event.kind().isReport()) {
+        synchronized (this) {
+          unhandledReports.add(event);
+        }
+        callbacks.postRetry(() -> callHandler(event));
+      }
+      Log.writeFailure("the event handler has failed for " + event, failure);
+      return;
+    }
+    if (event.kind().isReport()) {
+      acknowledgeReport.accept(event);
+    }
+  }
+}

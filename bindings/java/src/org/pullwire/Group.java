@@ -1,0 +1,53 @@
+package org.pullwire;
+
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+
+/**
+ * Several receivers that share a receipt store, used as one. The ordered messages of one key keep
+ * their order. A message without a key is unordered.
+ */
+public final class Group extends Destination {
+  private final List<Connection> connections;
+  private final OptionalLong lastStoredTag;
+
+  Group(Sender sender, long pointer) {
+    super(sender, pointer);
+    connections = LongStream.iterate(0, index -> index + 1)
+        .map(index -> Native.getGroupConnection(pointer, index))
+        .takeWhile(connection -> connection != 0)
+        .mapToObj(connection -> new Connection(sender, connection)).toList();
+    lastStoredTag = LongStream.of(Native.getLastStoredTag(pointer)).findAny();
+  }
+
+  /** Returns the lanes or the members' connections in their order, and then former ones. */
+  public List<Connection> getConnections() {
+    return connections;
+  }
+
+  /** Returns the highest tag that the outbox had when it was opened. Continue after it. */
+  public OptionalLong getLastStoredTag() {
+    return lastStoredTag;
+  }
+
+  /** Returns the index in {@link #getConnections} of the connection that takes {@code key}. */
+  public int getMemberIndex(long key) {
+    return sender.handle.call(ignored -> (int) Native.getMemberIndex(pointer, key));
+  }
+
+  @Override
+  byte[] sendNatively(byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions) {
+    return Native.sendOnGroup(pointer, payload, tag, hasKey, key, rareOptions);
+  }
+
+  @Override
+  long beginFlush() {
+    return Native.beginGroupFlush(pointer);
+  }
+
+  @Override
+  long getQueueIndex(SendOptions options) {
+    return options.key().isPresent() ? getMemberIndex(options.key().getAsLong()) : -1;
+  }
+}

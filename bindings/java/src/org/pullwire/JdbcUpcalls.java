@@ -1,0 +1,168 @@
+package org.pullwire;
+
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import javax.sql.DataSource;
+
+/**
+ * The methods that a consumer's native threads call. They implement pullwire/sql_driver.h, and
+ * neither read nor repeat a statement.
+ */
+final class JdbcUpcalls extends Upcalls {
+  /** Completes once the consumer is open. Its first events can come before that. */
+  final CompletableFuture<EventDispatcher> events = new CompletableFuture<>();
+  private final DataSource dataSource;
+  private final BatchApplier applier;
+  private final BiConsumer<Message, PullwireException> failureHandler;
+  private final Map<Long, java.sql.Connection> connections = new ConcurrentHashMap<>();
+
+  private interface SqlAction {
+    void run(java.sql.Connection connection) throws SQLException;
+  }
+
+  JdbcUpcalls(Predicate<String> authorizer, DataSource dataSource, BatchApplier applier,
+      BiConsumer<Message, PullwireException> failureHandler) {
+    super(authorizer);
+    this.dataSource = dataSource;
+    this.applier = applier;
+    this.failureHandler = failureHandler;
+  }
+
+  boolean openConnection(long id, long call) {
+    boolean isOpen = runAction(id, call, absent -> {
+      connections.put(id, dataSource.getConnection());
+      connections.get(id).setAutoCommit(true);
+    });
+    if (!isOpen && connections.containsKey(id)) {
+      closeConnection(id);
+    }
+    return isOpen;
+  }
+
+  boolean executeScript(long id, byte[] script, long call) {
+    return runAction(id, call, connection -> {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(Utf8.decode(script));
+        reportWarnings(statement.getWarnings(), call);
+      }
+    });
+  }
+
+  boolean runQuery(long id, byte[] text, byte[] parameters, long call) {
+    return runAction(id, call, connection -> {
+      try (PreparedStatement statement = connection.prepareStatement(Utf8.decode(text))) {
+        List<String> values = RecordDecoder.decodeSequence(String.class, parameters);
+        for (int index = 0; index < values.size(); index++) {
+          statement.setString(index + 1, values.get(index));
+        }
+        try (ResultSet rows = statement.executeQuery()) {
+          rows.next();
+          Native.setSqlResult(call, Objects.requireNonNull(rows.getBytes(1), "the result"));
+        }
+      }
+    });
+  }
+
+  boolean beginTransaction(long id, long call) {
+    return runAction(id, call, connection -> connection.setAutoCommit(false));
+  }
+
+  boolean commitTransaction(long id, long call) {
+    return endTransaction(id, call, connection -> {
+      connection.clearWarnings();
+      connection.commit();
+      reportWarnings(connection.getWarnings(), call);
+    });
+  }
+
+  boolean rollBackTransaction(long id, long call) {
+    return endTransaction(id, call, java.sql.Connection::rollback);
+  }
+
+  boolean abortConnection(long id) {
+    return runAction(id, 0, connection -> connection.abort(Runnable::run));
+  }
+
+  /** The abort keeps a pool from using the session again, and may make its close fail. */
+  boolean closeConnection(long id) {
+    abortConnection(id);
+    runAction(id, 0, java.sql.Connection::close);
+    connections.remove(id);
+    return true;
+  }
+
+  boolean applyBatch(long transaction, long id, byte[] messages, long status) {
+    callbacks.adoptCurrentThread();
+    // Without room for the payloads, this throws, and the library blames no message.
+    MessageBatch batch =
+        new MessageBatch(RecordDecoder.decodeSequence(Message.class, messages), transaction);
+    try {
+      try {
+        applier.apply(BatchConnection.wrapConnection(connections.get(id), batch), batch);
+      } finally {
+        batch.deactivate();
+      }
+      return true;
+    } catch (Throwable failure) {
+      Native.failTransaction(transaction, SqlErrors.encodeError(failure), status);
+      if (batch.size() == 1 && !(failure instanceof SQLException)) {
+        Log.writeFailure("apply has failed for " + batch.get(0).id(), failure);
+      }
+      return false;
+    }
+  }
+
+  boolean handleEvent(byte[] event) {
+    events.join().dispatchEvents(() -> event);
+    return true;
+  }
+
+  boolean handleFailure(long message, int status, byte[] errorMessage) {
+    callbacks.adoptCurrentThread();
+    try {
+      failureHandler.accept(RecordDecoder.decodeValue(Message.class, Native.encodeMessage(message)),
+          new PullwireException(status, errorMessage));
+    } catch (Throwable failure) {
+      Log.writeFailure("the failure handler has failed", failure);
+    }
+    return true;
+  }
+
+  /** Returns to auto-commit mode also if {@code end} fails, and reports the first error. */
+  private boolean endTransaction(long id, long call, SqlAction end) {
+    boolean hasEnded = runAction(id, call, end);
+    return runAction(id, hasEnded ? call : 0, connection -> connection.setAutoCommit(true))
+        && hasEnded;
+  }
+
+  /** {@code call} takes the error, unless it is 0. */
+  private boolean runAction(long id, long call, SqlAction action) {
+    try {
+      callbacks.adoptCurrentThread();
+      action.run(connections.get(id));
+      return true;
+    } catch (Throwable failure) {
+      if (call != 0) {
+        Native.setSqlError(call, SqlErrors.encodeError(failure));
+      }
+      return false;
+    }
+  }
+
+  private static void reportWarnings(SQLWarning first, long call) {
+    for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+      Native.addSqlWarning(call, SqlErrors.encodeError(warning));
+    }
+  }
+}

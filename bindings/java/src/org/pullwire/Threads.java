@@ -1,0 +1,51 @@
+package org.pullwire;
+
+import java.lang.ref.Cleaner;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+
+/** The library's Java threads. All are daemons, so none keeps the JVM from exiting. */
+final class Threads {
+  static final Cleaner CLEANER = Cleaner.create();
+  /** Runs native calls that an interrupt cannot end. */
+  static final ExecutorService BACKGROUND =
+      Executors.newCachedThreadPool(createFactory("pullwire-call"));
+
+  private Threads() {}
+
+  static ThreadFactory createFactory(String name) {
+    return task -> {
+      Thread thread = new Thread(task, name);
+      thread.setDaemon(true);
+      return thread;
+    };
+  }
+
+  static void startDaemon(String name, Runnable task) {
+    createFactory(name).newThread(task).start();
+  }
+
+  /** After an interrupt, {@code call} continues in the background. */
+  static void runInterruptibly(Runnable call) throws InterruptedException {
+    checkInterrupt();
+    try {
+      BACKGROUND.submit(call).get();
+    } catch (ExecutionException error) {
+      throw wrapFailure(error.getCause());
+    }
+  }
+
+  /** Returns an exception for another thread's failure, with the stack trace of this thread. */
+  static PullwireException wrapFailure(Throwable failure) {
+    ErrorCode code = failure instanceof PullwireException cause ? cause.code() : ErrorCode.INTERNAL;
+    return new PullwireException(code, failure.getMessage(), failure);
+  }
+
+  static void checkInterrupt() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+  }
+}

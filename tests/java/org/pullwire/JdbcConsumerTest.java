@@ -1,0 +1,227 @@
+package org.pullwire;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import javax.sql.DataSource;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
+
+/** The consumer on pgjdbc alone. A subclass repeats the tests behind a pool. */
+class JdbcConsumerTest extends EndpointCase {
+  static final String URL = System.getProperty("test.database");
+  private static final String SCHEMA = "CREATE TABLE IF NOT EXISTS ledger"
+      + " (position BIGSERIAL, tag BIGINT CHECK (tag <> 13), payload BYTEA)";
+
+  DataSource dataSource;
+  private final Map<Long, PullwireException> failures = new ConcurrentHashMap<>();
+
+  DataSource openDataSource() {
+    PGSimpleDataSource source = new PGSimpleDataSource();
+    source.setUrl(URL);
+    return source;
+  }
+
+  @BeforeEach
+  void resetDatabase() throws SQLException {
+    try (var connection = DriverManager.getConnection(URL);
+        Statement statement = connection.createStatement()) {
+      statement.execute("DROP SCHEMA public CASCADE; CREATE SCHEMA public");
+    }
+    dataSource = openDataSource();
+  }
+
+  static List<Long> queryNumbers(String text) throws SQLException {
+    List<Long> numbers = new ArrayList<>();
+    try (var connection = DriverManager.getConnection(URL);
+        ResultSet rows = connection.createStatement().executeQuery(text)) {
+      while (rows.next()) {
+        numbers.add(rows.getLong(1));
+      }
+    }
+    return numbers;
+  }
+
+  static List<Long> readLedger() throws SQLException {
+    return queryNumbers("SELECT tag FROM ledger ORDER BY position");
+  }
+
+  static void insertRows(java.sql.Connection connection, List<Message> batch) throws SQLException {
+    try (var insert = connection.prepareStatement("INSERT INTO ledger VALUES (DEFAULT, ?, ?)")) {
+      for (Message message : batch) {
+        insert.setLong(1, message.tag());
+        insert.setBytes(2, message.payload());
+        insert.addBatch();
+      }
+      insert.executeBatch();
+    }
+  }
+
+  JdbcConsumer.Builder buildConsumer(BatchApplier applier) {
+    return JdbcConsumer.builder(loadCredentials("agg1"), dataSource, applier).schema(SCHEMA)
+        .listen(PRIVATE_ADDRESS).onFailure((message, error) -> failures.put(message.tag(), error));
+  }
+
+  /** Sends the tags from 1 to {@code count}, and returns their outcomes. */
+  Map<Long, Completion> deliverTags(int count) throws InterruptedException {
+    Sender sender = openSender();
+    Connection connection = connect(sender);
+    for (int tag = 1; tag <= count; tag++) {
+      connection.send(PAYLOAD, SendOptions.ofTag(tag));
+    }
+    sender.flush(TIMEOUT);
+    return completions.stream().collect(Collectors.toMap(Completion::tag, Function.identity()));
+  }
+
+  @Test
+  void failingMessagesAreIsolated() throws Exception {
+    BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    closeLater(buildConsumer((connection, batch) -> {
+      insertRows(connection, batch);
+      for (Message message : batch) {
+        switch ((int) message.tag()) {
+          case 2 -> batch.reject(message, 7, "no funds");
+          case 4 -> throw new IOException("injected");
+          case 6 -> throw new StackOverflowError();
+          case 8 -> connection.commit();
+          case 10 -> connection.close();
+          default -> batch.setReply(message, new byte[] {(byte) message.tag()});
+        }
+      }
+    }).maxDeliveryCount(1).workerCount(1).maxBatchSize(8).takeoverTimeout(Duration.ofSeconds(1))
+        .onEvent(events::add).open());
+    Map<Long, Completion> outcomes = deliverTags(14);
+
+    assertEquals(List.of(1L, 3L, 5L, 7L, 9L, 10L, 11L, 12L, 14L), readLedger());
+    assertEquals("no funds", outcomes.get(2L).rejectionReason());
+    assertArrayEquals(new byte[] {5}, outcomes.get(5L).reply());
+    Map.of(4L, "injected", 6L, "StackOverflowError", 8L, "commit", 13L, "ledger_tag_check")
+        .forEach((tag, text) -> {
+          assertEquals(Completion.REJECTED_TOO_MANY_DELIVERIES, outcomes.get(tag).rejectionCode());
+          assertTrue(failures.get(tag).getMessage().contains(text), failures.get(tag).getMessage());
+        });
+    assertEquals("gateway", takeEvent(events, EventKind.CONNECTED).peerName());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1 / 0", "ROLLBACK", "COMMIT"})
+  void aTransactionThatHasEndedDeliversNothing(String text) throws Exception {
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    closeLater(buildConsumer((connection, batch) -> {
+      insertRows(connection, batch);
+      if (isFirstCall.getAndSet(false)) {
+        try (Statement statement = connection.createStatement()) {
+          statement.execute(text);
+        } catch (SQLException swallowed) {
+          assertNotNull(swallowed.getSQLState());
+        }
+      }
+    }).open());
+    assertEquals(Outcome.DELIVERED, deliverTags(1).get(1L).outcome());
+    assertEquals(List.of(1L), readLedger());
+  }
+
+  @Test
+  void aFaultOfTheDatabaseCountsAgainstNoMessage() throws Exception {
+    AtomicInteger callCount = new AtomicInteger();
+    closeLater(buildConsumer((connection, batch) -> {
+      insertRows(connection, batch);
+      if (callCount.incrementAndGet() % 2 == 1 && callCount.get() < 8) {
+        queryNumbers("SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity"
+            + " WHERE pid <> pg_backend_pid() AND backend_type = 'client backend'");
+        try {
+          insertRows(connection, batch);
+          connection.createStatement().execute("SELECT pg_sleep(60)");
+        } catch (SQLException error) {
+          throw new IllegalStateException("as a framework wraps it", error);
+        }
+      }
+    }).maxDeliveryCount(1).maxBatchSize(10).open());
+    deliverTags(12);
+    assertEquals(LongStream.rangeClosed(1, 12).boxed().toList(), readLedger());
+  }
+
+  @Test
+  void aBatchAndItsConnectionEndWithApply() throws Exception {
+    BlockingQueue<Executable> lateCalls = new LinkedBlockingQueue<>();
+    ClassLoader loader = Thread.currentThread().getContextClassLoader();
+    closeLater(buildConsumer((connection, batch) -> {
+      assertSame(loader, Thread.currentThread().getContextClassLoader());
+      System.gc();
+      lateCalls.add(connection::createStatement);
+      lateCalls.add(() -> batch.reject(batch.get(0), 1, ""));
+    }).open());
+    deliverTags(1);
+    assertThrows(IllegalStateException.class, take(lateCalls));
+    assertThrows(IllegalStateException.class, take(lateCalls));
+  }
+
+  @Test
+  void applyCanCloseTheConsumer() throws Exception {
+    CompletableFuture<JdbcConsumer> first = new CompletableFuture<>();
+    first.complete(closeLater(buildConsumer((connection, batch) -> {
+      insertRows(connection, batch);
+      first.join().close();
+    }).maxBatchSize(2).open()));
+    Task<?> sending = startTask(() -> deliverTags(12));
+    first.get().awaitClose();
+    closeLater(buildConsumer(JdbcConsumerTest::insertRows).open());
+    sending.future().get();
+    assertEquals(LongStream.rangeClosed(1, 12).boxed().toList(), readLedger());
+  }
+
+  @Test
+  void theSourceGetsNoSessionOfTheConsumerBack() throws Exception {
+    try (JdbcConsumer consumer =
+        buildConsumer(JdbcConsumerTest::insertRows).maxDeliveryCount(1).open()) {
+      deliverTags(13);
+      assertTrue(consumer.formatMetrics().contains("pullwire_receiver_handshakes_total"));
+    }
+    List<java.sql.Connection> connections = new ArrayList<>();
+    while (connections.size() < 10) {
+      java.sql.Connection connection = dataSource.getConnection();
+      connections.add(connection);
+      ResultSet row = connection.createStatement().executeQuery("SHOW statement_timeout");
+      assertTrue(row.next());
+      assertEquals("0", row.getString(1));
+    }
+    for (java.sql.Connection connection : connections) {
+      connection.close();
+    }
+  }
+
+  @Test
+  void aFailedOpenThrows() {
+    assertTrue(assertThrows(PullwireException.class,
+        buildConsumer(JdbcConsumerTest::insertRows).schema("CREATE TABEL")::open)
+        .getMessage().contains("TABEL"));
+    assertFails(ErrorCode.INVALID_ARGUMENT,
+        buildConsumer(JdbcConsumerTest::insertRows).workerCount(65)::open);
+  }
+}
