@@ -97,6 +97,15 @@ pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver
   });
 }
 
+pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_driver* driver,
+                                                            pullwire_receipt_store** store) {
+  return call_guarded([&] {
+    postgres::SharedDriver shared = postgres::read_driver(driver);
+    pullwire_receipt_store*& output = dereference(store, "store");
+    return export_store(postgres::open_driver_receipt_store(std::move(shared)), output);
+  });
+}
+
 uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transaction) {
   const postgres::DriverConnection* connection = find_connection(transaction);
   return connection != nullptr ? connection->get_lent_connection() : 0;

@@ -1,56 +1,12 @@
-// The native methods of the consumer, and the callbacks that forward its SQL calls to JDBC.
+// The native methods of the consumer.
 #include "endpoint.hpp"
+#include "jdbc_driver.hpp"
 
 namespace pullwire::java {
 namespace {
 
 jobject get_callbacks(void* context) {
   return static_cast<Context*>(context)->get_callbacks();
-}
-
-std::string encode_sequence(auto values) {
-  RecordEncoder encoder;
-  for (const auto& value : values) {
-    encoder.write_value(value);
-  }
-  return encoder.take_bytes();
-}
-
-int open_connection(void* context, std::int64_t /*timeout*/, std::uint64_t* connection,
-                    pullwire_sql_call* call) {
-  static std::atomic<std::uint64_t> last_connection = 0;
-  *connection = ++last_connection;
-  return call_java(get_callbacks(context), "openConnection", *connection, call);
-}
-
-void install_driver_callbacks(pullwire_sql_driver& driver) {
-  driver.placeholder_style = PULLWIRE_PLACEHOLDER_QUESTION_MARK;
-  driver.reports_warnings = 1;
-  driver.open = open_connection;
-  driver.execute = [](auto context, auto connection, auto script, auto call) -> int {
-    return call_java(get_callbacks(context), "executeScript", connection, script, call);
-  };
-  driver.query = [](auto context, auto connection, auto text, auto parameters, auto parameter_count,
-                    auto call) -> int {
-    return call_java(get_callbacks(context), "runQuery", connection, text,
-                     encode_sequence(std::span(parameters, parameter_count)), call);
-  };
-  driver.begin = [](auto context, auto connection, auto call) -> int {
-    return call_java(get_callbacks(context), "beginTransaction", connection, call);
-  };
-  driver.commit = [](auto context, auto connection, auto call) -> int {
-    return call_java(get_callbacks(context), "commitTransaction", connection, call);
-  };
-  driver.rollback = [](auto context, auto connection, auto call) -> int {
-    return call_java(get_callbacks(context), "rollBackTransaction", connection, call);
-  };
-  driver.abort = [](auto context, auto connection) {
-    call_java(get_callbacks(context), "abortConnection", connection);
-  };
-  driver.close = [](auto context, auto connection) {
-    call_java(get_callbacks(context), "closeConnection", connection);
-  };
-  driver.release = Context::release_reference;
 }
 
 pullwire_status apply_batch(void* context, pullwire_transaction* transaction,
@@ -70,7 +26,8 @@ void fail_transaction(pullwire_transaction* transaction, Options error, pullwire
 }
 
 pullwire_consumer* open_consumer(Options receiver_options, Options consumer_options,
-                                 Options driver_options, Context* context, bool has_authorizer) {
+                                 Options driver_options, jobject jdbc_driver, Context* context,
+                                 bool has_authorizer) {
   const auto receiver = decode_receiver_options(receiver_options, context, has_authorizer);
   auto options = consumer_options.decode_value<pullwire_consumer_options>();
   options.receiver = &receiver;
@@ -83,22 +40,9 @@ pullwire_consumer* open_consumer(Options receiver_options, Options consumer_opti
     call_java(get_callbacks(self), "handleFailure", message, static_cast<int>(status),
               error_message);
   };
-  auto driver = driver_options.decode_value<pullwire_sql_driver>();
-  install_driver_callbacks(driver);
-  driver.context = context;
-  context->add_reference();
+  const pullwire_sql_driver driver = make_sql_driver(driver_options, jdbc_driver);
   return create_handle<pullwire_consumer>(pullwire_postgres_open_driver_consumer, &driver,
                                           &options);
-}
-
-void set_sql_result(pullwire_sql_call* call, std::string_view result) {
-  pullwire_sql_call_set_result(call, result.data(), result.size());
-}
-
-template <auto kReport>
-void report_sql_error(pullwire_sql_call* call, Options error) {
-  const auto converted = error.decode_value<pullwire_sql_error>();
-  kReport(call, &converted);
 }
 
 pullwire_status reject_in_transaction(pullwire_transaction* transaction, std::uint32_t index,
@@ -118,9 +62,6 @@ std::vector<NativeMethod> list_consumer_methods() {
           bind_method<pullwire_consumer_get_receiver>("getConsumerReceiver"),
           bind_method<pullwire_consumer_close>("closeConsumer"),
           bind_method<pullwire_consumer_free>("freeConsumer"),
-          bind_method<set_sql_result>("setSqlResult"),
-          bind_method<report_sql_error<pullwire_sql_call_set_error>>("setSqlError"),
-          bind_method<report_sql_error<pullwire_sql_call_add_warning>>("addSqlWarning"),
           bind_method<fail_transaction>("failTransaction"),
           bind_method<reject_in_transaction>("rejectInTransaction"),
           bind_method<set_reply>("setReply")};

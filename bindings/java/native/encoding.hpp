@@ -40,6 +40,12 @@ struct BorrowedBytes {
   std::size_t size;
 };
 
+/// An `Instant`, as the sum of two times since 1970.
+struct Time {
+  std::int64_t seconds = 0;
+  std::int64_t nanoseconds = 0;
+};
+
 template <typename T>
 struct OptionalValue {
   bool is_present;
@@ -80,6 +86,10 @@ class RecordEncoder {
       write_value(optional.value);
     }
   }
+  void write_value(const Time& time) {
+    write_value(time.seconds);
+    write_value(time.nanoseconds);
+  }
   void write_value(const BorrowedBytes& bytes) {
     write_value(~bytes.size);
     write_value(reinterpret_cast<std::uintptr_t>(bytes.data));
@@ -105,6 +115,15 @@ template <typename T>
 std::string encode_value(const T& value) {
   RecordEncoder encoder;
   encoder.write_value(value);
+  return encoder.take_bytes();
+}
+
+/// Writes the values without their count.
+std::string encode_sequence(auto values) {
+  RecordEncoder encoder;
+  for (const auto& value : values) {
+    encoder.write_value(value);
+  }
   return encoder.take_bytes();
 }
 

@@ -64,6 +64,10 @@ Context* create_context(jobject callbacks, const char* key_log_path, std::size_t
   return new Context(callbacks, key_log_path, max_metric_peers);
 }
 
+void free_context(Context* context) {
+  delete context;
+}
+
 std::string_view copy_bytes(const void* data, std::size_t size) {
   return {static_cast<const char*>(data), size};
 }
@@ -97,15 +101,6 @@ Context::Context(jobject callbacks, const char* key_log_path, std::size_t max_me
   callbacks_ = find_environment()->NewGlobalRef(callbacks);
 }
 
-void Context::release_reference(void* context) {
-  if (auto* self = static_cast<Context*>(context); --self->reference_count_ == 0) {
-    if (JNIEnv* environment = attach_thread()) {
-      environment->DeleteGlobalRef(self->callbacks_);
-    }
-    delete self;
-  }
-}
-
 void Context::queue_log_line(void* /*context*/, pullwire_log_level level, const char* text) {
   // The debug lines repeat the events `writable` and `stored`, of which each send can cause one.
   if (level != PULLWIRE_LOG_DEBUG) {
@@ -123,7 +118,7 @@ std::vector<NativeMethod> list_endpoint_methods() {
   return {bind_method<wait_for_log_line>("waitForLogLine"),
           bind_method<take_log_line>("takeLogLine"),
           bind_method<create_context>("createContext"),
-          bind_method<Context::release_reference>("releaseContext"),
+          bind_method<free_context>("freeContext"),
           bind_method<copy_bytes>("copyBytes"),
           bind_method<wait_until_readable>("waitUntilReadable"),
           bind_method<load_credentials<pullwire_credentials_load_files>>("loadCredentials"),

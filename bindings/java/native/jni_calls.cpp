@@ -71,6 +71,12 @@ JNIEnv* attach_thread() {
   return find_environment();
 }
 
+void delete_global_reference(jobject reference) {
+  if (JNIEnv* environment = attach_thread()) {
+    environment->DeleteGlobalRef(reference);
+  }
+}
+
 void throw_java_exception(JNIEnv* environment) noexcept {
   try {
     try {
@@ -113,8 +119,8 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* machine, void* /*reserved*/) {
   exception_class = static_cast<jclass>(
       environment->NewGlobalRef(environment->FindClass("org/pullwire/PullwireException")));
   jclass owner = environment->FindClass("org/pullwire/Native");
-  for (const auto list_methods :
-       {list_endpoint_methods, list_sender_methods, list_receiver_methods, list_consumer_methods}) {
+  for (const auto list_methods : {list_endpoint_methods, list_sender_methods, list_receiver_methods,
+                                  list_consumer_methods, list_driver_methods, list_fleet_methods}) {
     if (!register_methods(environment, owner, list_methods())) {
       return JNI_ERR;
     }

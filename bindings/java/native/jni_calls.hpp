@@ -17,6 +17,8 @@ struct PendingException {};
 JNIEnv* find_environment();
 /// Attaches a library thread until it ends. Returns null if the JVM refuses that.
 JNIEnv* attach_thread();
+/// Works on any thread.
+void delete_global_reference(jobject reference);
 /// Turns the C++ exception that is being handled into a pending Java exception.
 void throw_java_exception(JNIEnv* environment) noexcept;
 
@@ -204,5 +206,7 @@ std::vector<NativeMethod> list_endpoint_methods();
 std::vector<NativeMethod> list_sender_methods();
 std::vector<NativeMethod> list_receiver_methods();
 std::vector<NativeMethod> list_consumer_methods();
+std::vector<NativeMethod> list_driver_methods();
+std::vector<NativeMethod> list_fleet_methods();
 
 }  // namespace pullwire::java

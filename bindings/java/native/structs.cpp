@@ -8,6 +8,8 @@
 #define WRITE(field) encoder.write_field(#field, source.field)
 #define WRITE_OPTIONAL(field) \
   encoder.write_field(#field, OptionalValue<std::uint64_t>{source.has_##field, source.field})
+#define WRITE_OPTIONAL_TIME(field) \
+  encoder.write_field(#field, OptionalValue<Time>{source.field != 0, {.nanoseconds = source.field}})
 #define WRITE_ARRAY(field, count) encoder.write_field(#field, std::span(source.field, source.count))
 #define WRITE_BYTES(field, size) \
   encoder.write_field(#field, std::string_view(source.field, source.size))
@@ -134,7 +136,7 @@ void encode_fields(RecordEncoder& encoder, const pullwire_connection_statistics&
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_health_statistics& source) {
-  WRITE(certificate_expiry_time);
+  encoder.write_field("certificate_expiry_time", Time{.seconds = source.certificate_expiry_time});
   WRITE(storage_failing);
   WRITE(storage_faults);
   WRITE(failing_deliveries);
@@ -183,6 +185,30 @@ void encode_fields(RecordEncoder& encoder, const pullwire_receiver_statistics& s
   WRITE(credit);
   WRITE_ARRAY(connections, listed_connection_count);
   WRITE(health);
+}
+
+void encode_fields(RecordEncoder& encoder, const pullwire_member_status& source) {
+  WRITE(group_name);
+  WRITE(name);
+  WRITE_ARRAY(addresses, address_count);
+  WRITE(weight);
+  WRITE(connection_count);
+  WRITE_OPTIONAL_TIME(report_time);
+}
+
+void encode_fields(RecordEncoder& encoder, const pullwire_gateway_status& source) {
+  WRITE(sender_name);
+  WRITE(outbox_name);
+  WRITE(receiver_name);
+  WRITE(version);
+  WRITE(online);
+  WRITE_OPTIONAL(last_stored_tag);
+  WRITE(lag);
+  WRITE(pending_messages);
+  WRITE(pending_bytes);
+  encoder.write_field("last_contact_time", Time{.nanoseconds = source.last_contact_time});
+  WRITE_OPTIONAL_TIME(oldest_acceptance_time);
+  WRITE_OPTIONAL_TIME(certificate_expiry_time);
 }
 
 void decode_fields(Options& options, pullwire_header& target) {

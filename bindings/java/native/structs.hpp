@@ -24,6 +24,8 @@ void encode_fields(RecordEncoder& encoder, const pullwire_sender_statistics& sou
 void encode_fields(RecordEncoder& encoder,
                    const decltype(pullwire_receiver_statistics::credit)& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_receiver_statistics& source);
+void encode_fields(RecordEncoder& encoder, const pullwire_member_status& source);
+void encode_fields(RecordEncoder& encoder, const pullwire_gateway_status& source);
 
 void decode_fields(Options& options, pullwire_header& target);
 void decode_fields(Options& options, pullwire_uplink& target);

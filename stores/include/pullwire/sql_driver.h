@@ -89,6 +89,11 @@ pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver
                                                        const pullwire_consumer_options* options,
                                                        pullwire_consumer** consumer);
 
+/* Like pullwire_postgres_open_receipt_store, for a receiver or for pullwire/c/fleet.h. It keeps up
+ * to 6 connections, and fails if the pool cannot provide 2. */
+pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_driver* driver,
+                                                            pullwire_receipt_store** store);
+
 /* For `apply`. Returns the connection whose transaction it must use, or 0 for a consumer without a
  * driver. `begin` has been called, and the transaction has the claims of the messages. */
 uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transaction);

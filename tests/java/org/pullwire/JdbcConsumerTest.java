@@ -13,6 +13,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -213,6 +214,48 @@ class JdbcConsumerTest extends EndpointCase {
     }
     for (java.sql.Connection connection : connections) {
       connection.close();
+    }
+  }
+
+  @Test
+  void membersJoinAndTheFleetEditsTheirList() throws Exception {
+    closeLater(buildConsumer(JdbcConsumerTest::insertRows).joinGroup("ledger").memberWeight(3)
+        .open());
+    Group group = closeLater(buildDurableSender().outboxName("main").open())
+        .connectGroup(new GroupOptions("ledger").member("agg1", PRIVATE_ADDRESS).laneCount(2));
+    group.deliver(PAYLOAD, SendOptions.ofTag(1).withKey(1)).get();
+    Fleet fleet = Fleet.open(dataSource);
+    try (fleet) {
+      waitUntil(() -> fleet.listMembers().get(0).reportTime().isPresent());
+      MemberStatus member = fleet.listMembers().get(0);
+      assertEquals(List.of("ledger", "agg1", List.of(PRIVATE_ADDRESS), 3),
+          List.of(member.groupName(), member.name(), member.addresses(), member.weight()));
+      assertEquals(0, Duration.between(member.reportTime().get(), Instant.now()).toHours());
+      fleet.addMember("ledger", "agg2", 2, "127.0.0.1:1");
+      fleet.drainMember("ledger", "agg2");
+      assertTrue(fleet.listMembers().get(1).isDrained());
+      fleet.removeMember("ledger", "agg2");
+      assertEquals(1, fleet.listMembers().size());
+      assertEquals(0, fleet.forgetGateway("unknown"));
+      fleet.listGateways();
+    }
+    assertFails(ErrorCode.CLOSED, fleet::listMembers);
+    fleet.close();
+  }
+
+  @Test
+  void aReceiverKeepsItsReceiptsInTheDatabase() throws Exception {
+    Sender sender = openSender();
+    Connection connection = connect(sender);
+    for (long epoch = 1; epoch <= 2; epoch++) {
+      try (Receiver receiver = buildReceiver().receiptDatabase(dataSource).open()) {
+        connection.send(PAYLOAD, SendOptions.ofTag(epoch));
+        Delivery delivery = receive(receiver);
+        assertEquals(epoch, delivery.message().tag());
+        assertTrue(delivery.message().epoch() >= epoch);
+        delivery.consume();
+        sender.flush();
+      }
     }
   }
 

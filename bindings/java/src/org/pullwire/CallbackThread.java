@@ -36,7 +36,7 @@ final class CallbackThread {
   /** Marks the calling thread, which is the library's, as one that runs callbacks. */
   void adoptCurrentThread() {
     CURRENT.set(this);
-    Thread.currentThread().setContextClassLoader(classLoader);
+    Threads.provideClassLoader(classLoader);
     // An interrupt that one callback has left must not fail the next.
     Thread.interrupted();
   }
@@ -48,10 +48,7 @@ final class CallbackThread {
   /** Runs {@code action} as a callback on a thread that may be the application's. */
   boolean callOnCurrentThread(BooleanSupplier action) {
     CallbackThread previous = CURRENT.get();
-    Thread thread = Thread.currentThread();
-    if (thread.getContextClassLoader() == null) {
-      thread.setContextClassLoader(classLoader);
-    }
+    Threads.provideClassLoader(classLoader);
     CURRENT.set(this);
     try {
       return action.getAsBoolean();

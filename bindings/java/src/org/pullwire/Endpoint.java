@@ -79,7 +79,7 @@ public abstract class Endpoint implements AutoCloseable {
 
   private void runClose(long timeoutNanoseconds) {
     List<Runnable> steps = List.of(() -> drain(timeoutNanoseconds), this::destroy,
-        () -> Native.releaseContext(context), Log::writeQueuedLines);
+        () -> Native.freeContext(context), Log::writeQueuedLines);
     for (Runnable step : steps) {
       try {
         step.run();

@@ -86,7 +86,7 @@ public abstract class EndpointBuilder<B extends EndpointBuilder<B>> {
       options.put("credentials", credentials.pointer).put("explicit_acknowledgement", true);
       return open.apply(context);
     } catch (PullwireException error) {
-      Native.releaseContext(context);
+      Native.freeContext(context);
       throw error;
     } finally {
       Reference.reachabilityFence(credentials);

@@ -87,11 +87,12 @@ public final class JdbcConsumer extends ReceivingEndpoint {
 
     /** Connects, creates the tables of the receipts and of the schema, and starts to listen. */
     public JdbcConsumer open() {
-      JdbcUpcalls upcalls = new JdbcUpcalls(authorizer, dataSource, applier, failureHandler);
+      JdbcDriver driver = new JdbcDriver(dataSource);
+      ConsumerUpcalls upcalls = new ConsumerUpcalls(authorizer, driver, applier, failureHandler);
       try {
         JdbcConsumer consumer = openEndpoint(upcalls, context -> new JdbcConsumer(this,
             Native.openConsumer(options.encode(), consumerOptions.encode(), driverOptions.encode(),
-                context, authorizer != null),
+                driver, context, authorizer != null),
             context, upcalls.callbacks));
         upcalls.events.complete(consumer.events);
         return consumer;

@@ -45,7 +45,7 @@ final class Native {
   static native void waitForLogLine();
   static native byte[] takeLogLine();
   static native long createContext(Object callbacks, byte[] keyLogPath, long maxMetricPeers);
-  static native void releaseContext(long context);
+  static native void freeContext(long context);
   static native byte[] copyBytes(long address, long size);
   static native void waitUntilReadable(int descriptor, int timeoutMilliseconds);
   static native long loadCredentials(
@@ -126,14 +126,25 @@ final class Native {
 
   // consumer.cpp
   static native long openConsumer(byte[] receiverOptions, byte[] consumerOptions,
-      byte[] driverOptions, long context, boolean hasAuthorizer);
+      byte[] driverOptions, Object driver, long context, boolean hasAuthorizer);
   static native long getConsumerReceiver(long consumer);
   static native void closeConsumer(long consumer, long timeout);
   static native void freeConsumer(long consumer);
-  static native void setSqlResult(long call, byte[] result);
-  static native void setSqlError(long call, byte[] error);
-  static native void addSqlWarning(long call, byte[] warning);
   static native void failTransaction(long transaction, byte[] error, long status);
   static native void rejectInTransaction(long transaction, int index, int code, byte[] reason);
   static native void setReply(long transaction, int index, byte[] reply);
+
+  // jdbc_driver.cpp
+  static native long openDatabaseStore(byte[] driverOptions, Object driver);
+  static native void setSqlResult(long call, byte[] result);
+  static native void setSqlError(long call, byte[] error);
+  static native void addSqlWarning(long call, byte[] warning);
+
+  // fleet.cpp
+  static native byte[] listMembers(long store);
+  static native void addMember(long store, byte[] groupName, byte[] member, int weight);
+  static native void drainMember(long store, byte[] groupName, byte[] memberName);
+  static native void removeMember(long store, byte[] groupName, byte[] memberName);
+  static native byte[] listGateways(long store);
+  static native long forgetGateway(long store, byte[] senderName, byte[] outboxName);
 }

@@ -2,8 +2,10 @@ package org.pullwire;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import javax.sql.DataSource;
 
 /** The receiving end, for an application that settles each message itself. */
 public final class Receiver extends ReceivingEndpoint {
@@ -95,10 +97,20 @@ public final class Receiver extends ReceivingEndpoint {
       return this;
     }
 
+    /**
+     * Keeps the receipts in a PostgreSQL database, which a group can share. They commit after the
+     * application's own effects; {@link JdbcConsumer} commits both together.
+     */
+    public Builder receiptDatabase(DataSource dataSource) {
+      Objects.requireNonNull(dataSource, "dataSource");
+      openStore = () -> JdbcDriver.openReceiptStore(dataSource);
+      return this;
+    }
+
     public Receiver open() {
       if (openStore == null) {
-        throw new PullwireException(
-            ErrorCode.INVALID_ARGUMENT, "a receiver needs receiptDirectory or receiptsInMemory");
+        throw new PullwireException(ErrorCode.INVALID_ARGUMENT,
+            "a receiver needs receiptDirectory, receiptDatabase or receiptsInMemory");
       }
       Upcalls upcalls = new Upcalls(authorizer);
       long store = openStore.getAsLong();

@@ -29,7 +29,7 @@ final class RecordDecoder {
       Map.entry(byte[].class, RecordDecoder::readBytes),
       Map.entry(String.class, input -> Utf8.decode(readBytes(input))),
       Map.entry(Duration.class, input -> Duration.ofNanos(input.getLong())),
-      Map.entry(Instant.class, input -> Instant.ofEpochSecond(input.getLong())),
+      Map.entry(Instant.class, input -> Instant.ofEpochSecond(input.getLong(), input.getLong())),
       Map.entry(ErrorCode.class, input -> ErrorCode.fromStatus(input.getLong())),
       Map.entry(OptionalLong.class,
           input -> input.getLong() == 0 ? OptionalLong.empty() : OptionalLong.of(input.getLong())));

@@ -43,6 +43,13 @@ final class Threads {
     return new PullwireException(code, failure.getMessage(), failure);
   }
 
+  /** A native thread starts without a context class loader, which frameworks need. */
+  static void provideClassLoader(ClassLoader loader) {
+    if (Thread.currentThread().getContextClassLoader() == null) {
+      Thread.currentThread().setContextClassLoader(loader);
+    }
+  }
+
   static void checkInterrupt() throws InterruptedException {
     if (Thread.interrupted()) {
       throw new InterruptedException();

@@ -8,34 +8,33 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import javax.sql.DataSource;
 
 /**
- * The methods that a consumer's native threads call. They implement pullwire/sql_driver.h, and
- * neither read nor repeat a statement.
+ * Implements pullwire/sql_driver.h on JDBC. The library's threads call these methods, which neither
+ * read nor repeat a statement.
  */
-final class JdbcUpcalls extends Upcalls {
-  /** Completes once the consumer is open. Its first events can come before that. */
-  final CompletableFuture<EventDispatcher> events = new CompletableFuture<>();
+final class JdbcDriver {
   private final DataSource dataSource;
-  private final BatchApplier applier;
-  private final BiConsumer<Message, PullwireException> failureHandler;
+  private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
   private final Map<Long, java.sql.Connection> connections = new ConcurrentHashMap<>();
 
   private interface SqlAction {
     void run(java.sql.Connection connection) throws SQLException;
   }
 
-  JdbcUpcalls(Predicate<String> authorizer, DataSource dataSource, BatchApplier applier,
-      BiConsumer<Message, PullwireException> failureHandler) {
-    super(authorizer);
-    this.dataSource = dataSource;
-    this.applier = applier;
-    this.failureHandler = failureHandler;
+  JdbcDriver(DataSource dataSource) {
+    this.dataSource = Objects.requireNonNull(dataSource, "dataSource");
+  }
+
+  /** Returns a native receipt store, which the caller frees. */
+  static long openReceiptStore(DataSource dataSource) {
+    return Native.openDatabaseStore(new Options().encode(), new JdbcDriver(dataSource));
+  }
+
+  java.sql.Connection getConnection(long id) {
+    return connections.get(id);
   }
 
   boolean openConnection(long id, long call) {
@@ -102,43 +101,6 @@ final class JdbcUpcalls extends Upcalls {
     return true;
   }
 
-  boolean applyBatch(long transaction, long id, byte[] messages, long status) {
-    callbacks.adoptCurrentThread();
-    // Without room for the payloads, this throws, and the library blames no message.
-    MessageBatch batch =
-        new MessageBatch(RecordDecoder.decodeSequence(Message.class, messages), transaction);
-    try {
-      try {
-        applier.apply(BatchConnection.wrapConnection(connections.get(id), batch), batch);
-      } finally {
-        batch.deactivate();
-      }
-      return true;
-    } catch (Throwable failure) {
-      Native.failTransaction(transaction, SqlErrors.encodeError(failure), status);
-      if (batch.size() == 1 && !(failure instanceof SQLException)) {
-        Log.writeFailure("apply has failed for " + batch.get(0).id(), failure);
-      }
-      return false;
-    }
-  }
-
-  boolean handleEvent(byte[] event) {
-    events.join().dispatchEvents(() -> event);
-    return true;
-  }
-
-  boolean handleFailure(long message, int status, byte[] errorMessage) {
-    callbacks.adoptCurrentThread();
-    try {
-      failureHandler.accept(RecordDecoder.decodeValue(Message.class, Native.encodeMessage(message)),
-          new PullwireException(status, errorMessage));
-    } catch (Throwable failure) {
-      Log.writeFailure("the failure handler has failed", failure);
-    }
-    return true;
-  }
-
   /** Returns to auto-commit mode also if {@code end} fails, and reports the first error. */
   private boolean endTransaction(long id, long call, SqlAction end) {
     boolean hasEnded = runAction(id, call, end);
@@ -149,7 +111,7 @@ final class JdbcUpcalls extends Upcalls {
   /** {@code call} takes the error, unless it is 0. */
   private boolean runAction(long id, long call, SqlAction action) {
     try {
-      callbacks.adoptCurrentThread();
+      Threads.provideClassLoader(classLoader);
       action.run(connections.get(id));
       return true;
     } catch (Throwable failure) {
