@@ -14,7 +14,11 @@ PYTHON_FILES = $(call list_files,'*.py' '*.pyi')
 JAVA_FILES = $(filter-out %/module-info.java,$(call list_files,'*.java'))
 JAVA_LIBRARIES = junit-jupiter-api junit-jupiter-params postgresql HikariCP
 JAVA_CLASS_PATH = $(shell printf '/usr/share/java/%s.jar:' $(JAVA_LIBRARIES))build
+GO_FILES = $(call list_files,'*.go')
+GO_PACKAGES = pullwire $(addprefix ./,$(filter-out bindings/%,$(sort $(dir $(GO_FILES)))))
 TIDY_SOURCES = $(CPP_SOURCES)
+# Only cgo can compile these.
+CGO_SOURCES = bindings/go/%
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
 .PHONY: build test test-fast demo fuzz lint lint-changed format package clean configure
@@ -45,9 +49,12 @@ lint: install-lint-packages configure
 	@echo mypy; mypy --strict $(filter-out tests/%,$(PYTHON_FILES))
 	@echo checkstyle; checkstyle -c bindings/java/checkstyle.xml $(JAVA_FILES)
 	@echo javac; javac -Xlint:all -Werror -cp $(JAVA_CLASS_PATH) -d build/java-lint $(JAVA_FILES)
+	@echo gofmt; ! gofmt -d $(GO_FILES) 2>&1 | grep ''
+	@echo go vet; build/$(PRESET)/go/with-build go vet $(GO_PACKAGES)
+	@echo staticcheck; build/$(PRESET)/go/with-build go-staticcheck $(GO_PACKAGES)
 	@echo shellcheck; shellcheck $(SHELL_FILES)
 	@echo links; scripts/check_links.py $(call list_files,'*.md')
-	@echo clang-tidy; echo $(TIDY_SOURCES) | \
+	@echo clang-tidy; echo $(filter-out $(CGO_SOURCES),$(TIDY_SOURCES)) | \
 	  xargs --no-run-if-empty --max-procs $(JOBS) --max-args 1 clang-tidy-19 --quiet \
 	  -p build/$(PRESET) --extra-arg=-fno-caret-diagnostics
 
@@ -58,6 +65,7 @@ lint-changed: build
 format: install-lint-packages
 	@clang-format -i $(CPP_FILES)
 	@black --quiet --line-length 100 $(PYTHON_FILES)
+	@gofmt -w $(GO_FILES)
 
 package: install-deb-packages configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire_installables pullwire_java

@@ -3,18 +3,21 @@
 
 One sender saturates one worker, so every batch is full. A consumer program takes CERTIFICATE
 PRIVATE_KEY AUTHORITY DATABASE MAX_BATCH_SIZE METHOD SCHEMA STATEMENT, and prints its address.
-DATABASE is a connection string, or the absolute path of a SQLite file.
+DATABASE is the URL of a PostgreSQL database, or the absolute path of a SQLite file. Go and Java
+support only the former.
 """
 
 import argparse
 import itertools
 import os
+import random
 import sqlite3
 import statistics
 import subprocess
 import sys
 import tempfile
 from contextlib import closing
+from ipaddress import IPv4Address
 from pathlib import Path
 from typing import NamedTuple
 
@@ -25,6 +28,9 @@ STATEMENT = "INSERT INTO batches VALUES ($1, $2, $3)"
 NO_COMPRESSION = "0"
 CREDENTIAL_KINDS = ("certificate", "private_key", "authority")
 COUNT_QUERY = "SELECT count(*) FROM batches"
+# JDBC needs TCP. Only this process uses the address.
+SERVER_HOST = str(IPv4Address("127.128.0.0") + os.getpid())
+SOURCE_DIRECTORY = Path(__file__).parent
 
 
 class Case(NamedTuple):
@@ -56,17 +62,41 @@ def count_rows(database: str) -> int:
     return int(subprocess.check_output(["psql", "-XAtc", COUNT_QUERY, database]))
 
 
+def make_java_command(build_directory: Path, source: str) -> list[str]:
+    class_path = f"{build_directory}/java/pullwire.jar:/usr/share/java/postgresql.jar"
+    return ["java", "-cp", class_path, str(SOURCE_DIRECTORY / source)]
+
+
+def list_consumer_commands(programs: Path) -> dict[str, list[str]]:
+    return {
+        "C++": [str(programs / "consumer-peer-cpp")],
+        "C": [str(programs / "consumer-peer-c")],
+        "Python": [sys.executable, str(SOURCE_DIRECTORY / "consumers/python_consumer.py")],
+        "Go": [str(programs / "consumer-peer-go"), "pgx"],
+        "Go with lib/pq": [str(programs / "consumer-peer-go"), "postgres"],
+        "Java": make_java_command(programs.parent, "consumers/JavaConsumer.java"),
+    }
+
+
+def create_database(server: Server, interface: str) -> tuple[str, str]:
+    """Returns its URL for psql, and that for the consumer."""
+    location = f"{server.host}/{server.create_database().rpartition('=')[2]}?user=test"
+    url = f"postgresql://{location}&sslmode=disable"
+    # Without this option, lib/pq prepares each statement in a round trip, and sends BYTEA as text.
+    return url, {"Java": f"jdbc:{url}", "Go with lib/pq": f"{url}&binary_parameters=yes"}.get(
+        interface, url
+    )
+
+
 def measure_case(benchmark: Benchmark, server: Server, case: Case) -> tuple[float, float, float]:
     """Returns messages per second, and the consumer's and the server's microseconds per message."""
     programs = benchmark.program_directory
-    command = {
-        "C++": [str(programs / "consumer-peer-cpp")],
-        "C": [str(programs / "consumer-peer-c")],
-        "Python": [sys.executable, str(Path(__file__).parent / "consumers/python_consumer.py")],
-    }[case.interface]
+    command = list_consumer_commands(programs)[case.interface]
     with tempfile.TemporaryDirectory() as directory:
-        database = f"{directory}/db" if case.database == "SQLite" else server.create_database()
-        command += [*map(str, benchmark.list_credentials("receiver")), database]
+        database = argument = f"{directory}/db"
+        if case.database != "SQLite":
+            database, argument = create_database(server, case.interface)
+        command += [*map(str, benchmark.list_credentials("receiver")), argument]
         command += [str(case.batch_size), case.method, SCHEMA, STATEMENT]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as consumer:
             try:
@@ -75,11 +105,13 @@ def measure_case(benchmark: Benchmark, server: Server, case: Case) -> tuple[floa
                 sender = [programs / "interface-peer-cpp", *benchmark.list_credentials("sender")]
                 starts = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
                 arguments = [str(case.size), address, str(benchmark.seconds), NO_COMPRESSION]
-                delivered_count = int(subprocess.check_output([*sender, *arguments]))
+                # The server would spend most of its time on compressing any other payload.
+                payload = random.Random(0).randbytes(case.size)
+                output = subprocess.check_output([*sender, *arguments], input=payload)
                 ends = read_cpu_seconds(consumer.pid), server.read_cpu_seconds()
             finally:
                 consumer.kill()
-        row_count = count_rows(database)
+        delivered_count, row_count = int(output), count_rows(database)
     if not 0 < delivered_count <= row_count:
         sys.exit(f"{case}: {delivered_count} messages were delivered, and {row_count} rows stored")
     consumer_time, server_time = ((b - a) * 1e6 / row_count for a, b in zip(starts, ends))
@@ -107,7 +139,7 @@ def main() -> None:
         for arguments in ["ca"], *(["issue", r, "--role", r] for r in ("sender", "receiver")):
             subprocess.check_output([*command, *arguments, "--directory", directory])
         for _ in range(options.repeats):
-            with start_server() as server:
+            with start_server(SERVER_HOST) as server:
                 for case in cases:
                     samples[case].append(measure_case(benchmark, server, case))
     print("| Database | Size | Batch | Interface | Method | Messages/s | Consumer µs | Server µs |")

@@ -22,12 +22,14 @@ SERVER_USER = "nobody" if os.geteuid() == 0 else None
 
 
 class Server:
-    """Has the default settings, `fsync` included, and listens only on a Unix socket."""
+    """Has the default settings, `fsync` included, and listens on a Unix socket and on `host`."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.program_directory = max(Path("/usr/lib/postgresql").glob("*/bin"))
         self.database_numbers = itertools.count()
+        # A loopback address, or empty for none.
+        self.host = ""
 
     def run_program(self, name: str, *arguments: str) -> None:
         command: list[str | Path] = [self.program_directory / name, *arguments]
@@ -35,7 +37,7 @@ class Server:
         subprocess.run(command, cwd=self.directory, user=SERVER_USER, stdout=output, check=True)
 
     def start_process(self) -> None:
-        options = f"--options=-k {self.directory} --listen_addresses=''"
+        options = f"--options=-k {self.directory} --listen_addresses='{self.host}'"
         self.run_program("pg_ctl", "--pgdata=data", "--log=log", options, "start")
 
     def stop_process(self) -> None:
@@ -73,8 +75,9 @@ def create_server() -> Iterator[Server]:
 
 
 @contextlib.contextmanager
-def start_server() -> Iterator[Server]:
+def start_server(host: str = "") -> Iterator[Server]:
     with create_server() as server:
+        server.host = host
         server.run_program("initdb", "--pgdata=data", "--username=test", "--auth=trust")
         server.start_process()
         yield server

@@ -3,7 +3,8 @@
 
 A peer program takes CERTIFICATE PRIVATE_KEY AUTHORITY SIZE and receives, after printing its
 address. With ADDRESS SECONDS CODEC_INDEX appended it sends its standard input repeatedly, and
-prints how many messages were delivered.
+prints how many messages were delivered. The other end of each row is the C++ peer. The rows
+named "consumer" are those of compare_consumers.py, on PostgreSQL and with multi-row inserts.
 """
 
 import argparse
@@ -17,6 +18,9 @@ import sys
 import tempfile
 from collections.abc import Callable, Sequence
 from pathlib import Path
+
+import compare_consumers
+from receipts import start_server
 
 Arguments = Sequence[str | Path]
 CODECS = ["none", "lz4", "zstd"]
@@ -39,7 +43,8 @@ def make_payload(size: int) -> bytes:
 
 class Benchmark:
     def __init__(self, build_directory: Path, directory: Path, seconds: int) -> None:
-        self.command = build_directory / "bin/pullwire"
+        self.programs = build_directory / "bin"
+        self.command = self.programs / "pullwire"
         self.directory = directory
         self.seconds = seconds
         for arguments in (["ca"], ["issue", "sender", "receiver"]):
@@ -66,6 +71,12 @@ class Benchmark:
                 return count / self.seconds
             finally:
                 process.kill()
+
+    def measure_consumer(self, interface: str, size: int, _codec: str) -> float:
+        benchmark = compare_consumers.Benchmark(self.programs, self.directory, self.seconds)
+        case = compare_consumers.Case("PostgreSQL", size, 512, interface, "insert_row")
+        with start_server(compare_consumers.SERVER_HOST) as server:
+            return compare_consumers.measure_case(benchmark, server, case)[0]
 
     def measure_bench(self, size: int, codec: str) -> float:
         options = [f"--size={size}", f"--duration={self.seconds}", "--io-threads=1", "--json"]
@@ -106,19 +117,23 @@ def list_rows(
     benchmark: Benchmark, build_directory: Path
 ) -> dict[str, Callable[[int, str], float]]:
     cpp = [build_directory / "bin/interface-peer-cpp"]
-    c = [build_directory / "bin/interface-peer-c"]
-    python = [sys.executable, str(Path(__file__).with_name("python_peer.py"))]
-    pairs: dict[str, tuple[Arguments, Arguments]] = {
-        "C++": (cpp, cpp),
-        "C": (c, c),
-        "Python receiver": (cpp, [*python, "blocking"]),
-        "asyncio receiver": (cpp, [*python, "asyncio"]),
-        "Python sender": ([*python, "blocking"], cpp),
-        "asyncio sender": ([*python, "asyncio"], cpp),
+    python = [sys.executable, str(Path(__file__).parent / "interfaces/python_peer.py")]
+    peers: dict[str, Arguments] = {
+        "C": [build_directory / "bin/interface-peer-c"],
+        "Python": [*python, "blocking"],
+        "asyncio": [*python, "asyncio"],
+        "Go": [build_directory / "bin/interface-peer-go"],
+        "Java": compare_consumers.make_java_command(build_directory, "interfaces/JavaPeer.java"),
     }
     rows: dict[str, Callable[[int, str], float]] = {
-        name: functools.partial(benchmark.measure_peers, *pair) for name, pair in pairs.items()
+        "C++": functools.partial(benchmark.measure_peers, cpp, cpp)
     }
+    for name, peer in peers.items():
+        rows[f"{name} sender"] = functools.partial(benchmark.measure_peers, peer, cpp)
+    for name, peer in peers.items():
+        rows[f"{name} receiver"] = functools.partial(benchmark.measure_peers, cpp, peer)
+    for name in compare_consumers.list_consumer_commands(benchmark.programs):
+        rows[f"{name} consumer"] = functools.partial(benchmark.measure_consumer, name)
     return rows | {"bench": benchmark.measure_bench, "send and receive": benchmark.measure_files}
 
 
@@ -127,12 +142,14 @@ def main() -> None:
     parser.add_argument("--build", type=Path, default=Path("build/release"))
     parser.add_argument("--seconds", type=int, default=2)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--sizes", type=int, nargs="+", default=[2048, 4 * 2**20])
+    parser.add_argument("--sizes", type=int, nargs="+", default=[2048, 2**20])
     parser.add_argument("--only", nargs="+", help="row names")
     parser.add_argument("--codecs", nargs="+", choices=CODECS, default=["none"])
     options = parser.parse_args()
     os.environ["PYTHONPATH"] = str(options.build / "python")
-    print("| Size | Interface | Codec | Messages/s | Range | MB/s |\n" + "| --- " * 6 + "|")
+    print(
+        "| Size | Interface | Codec | Messages/s | Range | MB/s | Of C++ |\n" + "| --- " * 7 + "|"
+    )
     with tempfile.TemporaryDirectory() as directory:
         rows = list_rows(Benchmark(options.build, Path(directory), options.seconds), options.build)
         cases = [(name, codec) for name in options.only or rows for codec in options.codecs]
@@ -145,7 +162,9 @@ def main() -> None:
                 median = statistics.median(rates)
                 spread = f"{min(rates):,.0f} to {max(rates):,.0f}"
                 figures = f"{median:,.0f} | {spread} | {median*size/1e6:,.0f}"
-                print(f"| {size} | {name} | {codec} | {figures} |")
+                baseline = samples.get(("C++ consumer" if "consumer" in name else "C++", codec))
+                share = f"{median / statistics.median(baseline):.0%}" if baseline else ""
+                print(f"| {size} | {name} | {codec} | {figures} | {share} |")
 
 
 if __name__ == "__main__":

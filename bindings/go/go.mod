@@ -1,0 +1,3 @@
+module pullwire
+
+go 1.19
