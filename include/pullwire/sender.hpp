@@ -93,18 +93,26 @@ struct SendOptions {
   /// They count toward `max_message_size`, with up to 6 more bytes each, except for up to 256 bytes
   /// of those named "pullwire-*". A message with headers is always copied.
   std::vector<Header> headers;
+  /// A `high` message goes ahead of the `normal` ones at both ends. Each class has its own order,
+  /// streams and `send_buffer`. While both have a backlog, `normal` gets an eighth of the turns.
+  Priority priority = Priority::normal;
 };
 
 /// What a durable outbox held for one connection when the sender was opened.
 /// Its unacknowledged outcomes come again through `poll_completions`.
 struct RecoveredState {
-  /// Tags of messages without an outcome, in send order. For a backlog above 64 MiB they are read
-  /// from the disk by each call, and lack those whose outcomes have been acknowledged since.
+  /// Tags of messages without an outcome, in send order; without `increasing_tags`, those with
+  /// Priority::high come last. For a backlog above 64 MiB they are read from the disk by each call,
+  /// and lack those whose outcomes have been acknowledged since.
   std::vector<std::uint64_t> pending_tags;
-  /// The highest tag that was ever stored; without `increasing_tags`, that of the latest message.
+  /// The highest tag that was ever stored. No message was stored ahead of an earlier one, whatever
+  /// its priority. Without `increasing_tags`, it is that of the latest message with
+  /// Priority::normal.
   std::optional<std::uint64_t> last_stored_tag;
   /// Set if that read failed; `pending_tags` is then empty.
   std::optional<Error> error;
+  /// As `last_stored_tag`, for the messages with Priority::high alone.
+  std::optional<std::uint64_t> last_high_priority_tag;
 };
 
 /// Input that the application has yet to send, such as the files in a spool directory.
@@ -128,6 +136,9 @@ class PULLWIRE_API Completion {
     std::string reply;
     bool reply_dropped = false;
     Cancellation cancellation = Cancellation::none;
+    Priority priority = Priority::normal;
+    /// For use inside the library.
+    std::uint32_t queue_index = 0;
   };
 
   Completion(Data data, std::shared_ptr<SenderRuntime> runtime);
@@ -148,7 +159,9 @@ class PULLWIRE_API Completion {
   bool reply_dropped() const { return data_.reply_dropped; }
   /// For `not_delivered` and `unknown`: whether a cancellation or an expiry has ended the message.
   Cancellation cancellation() const { return data_.cancellation; }
-  /// Equals `Connection::index()` of the connection that sent the message.
+  Priority priority() const { return data_.priority; }
+  /// Equals `Connection::index()` of the connection that sent the message. See Group for a group's
+  /// messages with Priority::high.
   std::uint32_t connection_index() const { return data_.connection_index; }
 
   /// Lets the outbox forget the outcome. Until then it counts against `send_buffer`, and a
@@ -158,6 +171,7 @@ class PULLWIRE_API Completion {
   static void acknowledge_all(std::span<Completion> completions);
 
  private:
+  friend class SenderRuntime;
   Data data_;
   std::shared_ptr<SenderRuntime> runtime_;
 };
@@ -165,7 +179,8 @@ class PULLWIRE_API Completion {
 /// A handle to the messages for one receiver. Copyable; returns `closed` once its Sender is.
 class PULLWIRE_API Connection {
  public:
-  Connection(std::uint32_t index, std::shared_ptr<SenderRuntime> runtime);
+  /// For use inside the library.
+  Connection(std::uint32_t queue_index, std::shared_ptr<SenderRuntime> runtime);
 
   /// Counts the sender's connections from 0, in the order of `connect` calls.
   std::uint32_t index() const { return index_; }
@@ -200,8 +215,11 @@ class PULLWIRE_API Connection {
   std::optional<UniqueId> get_receipt_store_id() const;
 
  private:
+  friend class Group;
   friend class PendingFlush;
   std::uint32_t index_;
+  /// The core's index, which also counts the connections of the high class.
+  std::uint32_t queue_index_;
   std::shared_ptr<SenderRuntime> runtime_;
 };
 
@@ -220,7 +238,8 @@ class PULLWIRE_API Sender {
   Result<Connection> connect(const ConnectOptions& options);
   /// Connects each member's name, or after an error none; see pullwire/group.hpp.
   Result<Group> connect_group(const GroupOptions& options);
-  /// Returns the connection names that the outbox holds messages or outcomes for.
+  /// Returns the connection names that the outbox holds messages or outcomes for. Those with
+  /// Priority::high are under "NAME/urgent", which is connected together with NAME.
   std::vector<std::string> get_recovered_names() const;
   /// Returns the next few MiB of what a directory outbox holds for the connection `name`, oldest
   /// first, from `first_sequence` on. The result is empty at the end. Blocks on the disk.

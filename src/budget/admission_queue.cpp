@@ -108,7 +108,7 @@ AdmissionQueue::Choice AdmissionQueue::choose_request(const Entry& oldest, doubl
 
 std::uint64_t AdmissionQueue::get_admitted_bytes(const Entry& entry) const {
   return std::min(entry.request.bytes,
-                  std::max(memory_.get_budget(), entry.request.first_message_bytes));
+                  std::max(memory_.get_scheduled_budget(), entry.request.first_message_bytes));
 }
 
 void AdmissionQueue::add_admission(const Admission& admission, std::vector<Admission>& admissions) {

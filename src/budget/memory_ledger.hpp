@@ -34,6 +34,11 @@ class MemoryLedger {
   bool is_paused() const { return is_paused_; }
   void set_paused(bool is_paused) { is_paused_ = is_paused; }
   std::uint64_t get_budget() const { return budget_; }
+  /// Returns the budget less the urgent reserve.
+  std::uint64_t get_scheduled_budget() const {
+    const std::uint64_t budget = budget_;
+    return budget - std::min(budget, get_urgent_reserve());
+  }
   /// Returns what an application that keeps settling messages may have.
   std::uint64_t get_working_size() const;
   /// Holds reservations below the budget, to the memory that is ready for use.

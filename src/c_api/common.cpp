@@ -135,7 +135,8 @@ void dispatch_events(const std::vector<Event>& events, pullwire_event_callback c
         .range_count = ranges.size(),
         .settled_tags = settled_tags.data(),
         .settled_tags_count = settled_tags.size(),
-        .receiver_name = event.receiver_name.c_str()};
+        .receiver_name = event.receiver_name.c_str(),
+        .priority = static_cast<pullwire_priority>(event.priority)};
     callback(context, &converted);
   }
 }

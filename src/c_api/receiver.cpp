@@ -56,7 +56,8 @@ pullwire_message convert_message(const Message& source, HeaderStorage& storage) 
           .delivery_count = source.delivery_count(),
           .connection_name = source.connection_name().c_str(),
           .headers = storage.converted.data(),
-          .header_count = storage.converted.size()};
+          .header_count = storage.converted.size(),
+          .priority = static_cast<pullwire_priority>(source.priority())};
 }
 
 ReceiverOptions convert_receiver_options(const pullwire_receiver_options& source) {

@@ -55,6 +55,7 @@ struct CompletionHandle : pullwire_completion {
     reply_size = completion.reply().size();
     reply_dropped = completion.reply_dropped();
     cancellation = static_cast<pullwire_cancellation>(completion.cancellation());
+    priority = static_cast<pullwire_priority>(completion.priority());
   }
 
   Completion completion;
@@ -144,6 +145,11 @@ SendOptions convert_options(const pullwire_send_options& source) {
   SendOptions options{.tag = source.tag,
                       .ordered = !read_bool(source.unordered),
                       .key = read_bool(source.has_key) ? std::optional(source.key) : std::nullopt};
+  if (source.priority > PULLWIRE_PRIORITY_HIGH) {
+    throw std::invalid_argument("priority is " + std::to_string(source.priority) +
+                                "; expected a pullwire_priority");
+  }
+  options.priority = static_cast<Priority>(source.priority);
   if (source.expires_at != 0) {
     options.expires_at.emplace(Duration(source.expires_at));
   }
@@ -433,9 +439,12 @@ const pullwire_recovered_state* pullwire_connection_get_recovered_state(
         return *read.error;
       }
       const RecoveredState& state = connection->recovered.emplace(std::move(read));
-      connection->exported_state = {state.pending_tags.data(), state.pending_tags.size(),
+      connection->exported_state = {state.pending_tags.data(),
+                                    state.pending_tags.size(),
                                     state.last_stored_tag.has_value(),
-                                    state.last_stored_tag.value_or(0)};
+                                    state.last_stored_tag.value_or(0),
+                                    state.last_high_priority_tag.has_value(),
+                                    state.last_high_priority_tag.value_or(0)};
     }
     return {};
   });

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sender/sender_config.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 
@@ -16,6 +17,8 @@ class ReceiverEndpoint;
 class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
+struct UrgentLane;
+class UrgentLanes;
 
 struct GroupLayout {
   std::uint32_t group_index = 0;
@@ -47,6 +50,18 @@ class SenderCore {
   /// error it has added none.
   Result<GroupLayout> add_group(Instant now, const GroupConfig& config);
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
+  /// Returns the index of the urgent lane of a connection or of its group, and opens it unless it
+  /// is open. See UrgentLanes.
+  Result<std::uint32_t> open_urgent_lane(Instant now, std::uint32_t connection_index);
+  std::optional<std::uint32_t> find_urgent_lane(std::uint32_t connection_index) const;
+  /// Returns it only to its base connection.
+  std::optional<std::uint32_t> find_own_urgent_lane(std::uint32_t connection_index) const;
+  /// Counts the urgent lanes too, which the core may open by itself.
+  std::size_t count_connections() const { return connections_.size(); }
+  Priority get_priority(std::uint32_t connection_index) const;
+  /// These return what the connection's completions and events have.
+  std::uint32_t get_public_index(std::uint32_t connection_index) const;
+  const std::string& get_public_name(std::uint32_t connection_index) const;
   /// These two take the result of `AddressResolver::request_addresses`.
   void set_addresses(const ResolvedReceiver& receiver, const std::vector<Address>& addresses);
   void report_lookup_failure(const ResolvedReceiver& receiver, const Error& error);
@@ -57,7 +72,8 @@ class SenderCore {
   /// `would_block`, EventKind::writable follows.
   Status check_capacity(std::uint32_t connection_index, std::uint64_t size);
   /// If `options` has headers, `payload` is the result of `append_headers`. `saved_size` is as in
-  /// DataFrame. The original size must fit the limits, and the stored size is charged.
+  /// DataFrame. The original size must fit the limits, and the stored size is charged. A message
+  /// with Priority::high goes to the connection's urgent lane.
   Result<MessageId> submit_message(Instant now, std::uint32_t connection_index,
                                    SharedPayload payload, const SendOptions& options,
                                    std::uint32_t saved_size = 0);
@@ -66,6 +82,7 @@ class SenderCore {
   void announce_message(Instant now, std::uint32_t connection_index, std::uint64_t size,
                         Duration delay);
   void set_input_backlog(Instant now, std::uint32_t connection_index, const InputBacklog& backlog);
+  /// `connection_index` is `Completion::Data::queue_index`.
   void acknowledge_outcome(Instant now, std::uint32_t connection_index, std::uint64_t sequence);
 
   void handle_datagram(Instant now, const Datagram& datagram);
@@ -123,6 +140,10 @@ class SenderCore {
   /// Opens the connections that the receipt store has for `group`, and that the outbox lacks.
   /// Returns whether there was one.
   bool open_stored_connections(Instant now, ConnectionGroup& group);
+  /// Requires that `UrgentLanes::check_opening` succeeds.
+  void open_urgent_lane(Instant now, UrgentLane& lane, bool is_in_store);
+  /// Opens `lane` unless it is open or cannot be.
+  void open_stored_urgent_lane(Instant now, UrgentLane& lane);
   /// Calls `visit` with each connection, also with the report-only ones.
   void visit_connections(const auto& visit);
   void remove_unused_endpoints();
@@ -134,6 +155,9 @@ class SenderCore {
   /// These return when they should next be called.
   Instant update_lanes(Instant now, LaneSet& lanes, bool is_full_poll);
   Instant update_groups(Instant now, bool is_full_poll);
+  Instant update_urgent_lanes(Instant now, bool is_full_poll);
+  /// Returns the index of an endpoint whose urgent lane has data to send, if it may go first.
+  std::optional<std::size_t> find_urgent_endpoint() const;
 
   std::unique_ptr<SenderContext> context_;
   std::vector<std::unique_ptr<SenderConnection>> connections_;
@@ -143,9 +167,12 @@ class SenderCore {
   /// Their sessions refer to the connections' queues, so they are destroyed first.
   std::unique_ptr<EndpointTable> endpoints_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;
+  std::unique_ptr<UrgentLanes> urgent_lanes_;
   std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::size_t next_endpoint_index_ = 0;
+  /// Of the bursts on the uplinks.
+  PriorityShare burst_share_;
   /// Whether `update_connections` has left a connection that is not steady.
   bool has_unsteady_connection_ = false;
   /// Whether `take_events` has returned a rollback report since the next two steps last ran.

@@ -39,8 +39,8 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(SenderOptions), 272U);
   EXPECT_EQ(sizeof(ReceiverAddress), 56U);
   EXPECT_EQ(sizeof(ConnectOptions), 96U);
-  EXPECT_EQ(sizeof(SendOptions), 88U);
-  EXPECT_EQ(sizeof(RecoveredState), 88U);
+  EXPECT_EQ(sizeof(SendOptions), 96U);
+  EXPECT_EQ(sizeof(RecoveredState), 104U);
   EXPECT_EQ(sizeof(Completion), 136U);
   EXPECT_EQ(sizeof(Connection), 24U);
   EXPECT_EQ(sizeof(Sender), 16U);

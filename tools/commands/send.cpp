@@ -25,6 +25,15 @@ Header parse_header(const std::string& text) {
   return {text.substr(begin, separator - begin), text.substr(separator + 1), begin == 1};
 }
 
+Priority parse_priority(const std::string& text) {
+  for (const Priority priority : {Priority::normal, Priority::high}) {
+    if (text == to_string(priority)) {
+      return priority;
+    }
+  }
+  throw UsageError(fmt::format("{:?} is not a priority; expected normal or high", text));
+}
+
 class SendCommand final : public Command {
  public:
   SendCommand() {
@@ -45,6 +54,8 @@ class SendCommand final : public Command {
                      "Keep messages in this directory, and resume those of an earlier run");
     options.add_list("header", "[+]NAME=VALUE", settings_.headers, parse_header,
                      "A header for each file; with +, the receiver must know it; repeatable");
+    options.add_value("priority", "CLASS", settings_.priority, parse_priority,
+                      "normal (default), or high to go ahead of the other files at the receiver");
     options.add_value("expire_after", "DURATION", settings_.expire_after, parse_duration,
                       "Withdraw the files that are not delivered this long after the start");
     options.add_value("timeout", "DURATION", settings_.timeout, parse_duration,

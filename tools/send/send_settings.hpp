@@ -17,6 +17,7 @@ struct SendSettings {
   bool assumes_closed = false;
   bool is_watching = false;
   std::vector<Header> headers;
+  Priority priority = Priority::normal;
   std::optional<Duration> expire_after;
   Duration timeout = kNoTimeout;
   Duration drain_timeout = std::chrono::seconds(5);

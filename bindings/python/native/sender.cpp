@@ -92,9 +92,15 @@ using ExpiryTime = std::optional<double>;
 using Headers = std::vector<std::tuple<std::string, std::string, bool>>;
 
 SendOptions make_send_options(std::uint64_t tag, bool ordered, ExpiryTime expires_at,
-                              const Headers& headers, std::optional<std::uint64_t> key = {}) {
+                              const Headers& headers, std::string_view priority,
+                              std::optional<std::uint64_t> key = {}) {
   constexpr double kMaxUnixTime = 9e9;
   SendOptions options{.tag = tag, .ordered = ordered, .key = key};
+  if (priority == to_string(Priority::high)) {
+    options.priority = Priority::high;
+  } else if (priority != to_string(Priority::normal)) {
+    throw py::value_error("priority is '" + std::string(priority) + "'; expected a Priority");
+  }
   if (expires_at) {
     if (std::isnan(*expires_at) || *expires_at < 0 || *expires_at > kMaxUnixTime) {
       throw py::value_error("expires_at is " + std::to_string(*expires_at) +
@@ -120,8 +126,8 @@ py::object record_acceptance(py::list& accepted, const MessageId& id) {
 template <typename Target, typename... Key>
 py::object send_payload(Target& target, py::list& accepted, const py::buffer& payload,
                         std::uint64_t tag, bool ordered, Timeout timeout, ExpiryTime expires_at,
-                        const Headers& headers, Key... key) {
-  SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
+                        const Headers& headers, std::string_view priority, Key... key) {
+  SendOptions options = make_send_options(tag, ordered, expires_at, headers, priority, key...);
   const BufferView view(payload);
   const Duration limit = convert_timeout(timeout);
   const auto start = std::chrono::steady_clock::now();
@@ -148,8 +154,9 @@ py::object send_payload(Target& target, py::list& accepted, const py::buffer& pa
 template <typename Target, typename... Key>
 py::object try_send_payload(Target& target, py::list& accepted, const py::buffer& payload,
                             std::uint64_t tag, bool ordered, ExpiryTime expires_at,
-                            const Headers& headers, Key... key) {
-  const SendOptions options = make_send_options(tag, ordered, expires_at, headers, key...);
+                            const Headers& headers, std::string_view priority, Key... key) {
+  const SendOptions options =
+      make_send_options(tag, ordered, expires_at, headers, priority, key...);
   const BufferView view(payload);
   auto id = call_without_gil([&] { return target.try_send(view.get_bytes(), options); });
   if (!id && id.error().code == ErrorCode::would_block) {
@@ -244,6 +251,8 @@ void bind_completion(py::module_& module) {
                              [](const Completion& self) {
                                return get_type("Cancellation")(to_string(self.cancellation()));
                              })
+      .def_property_readonly(
+          "priority", [](const Completion& self) { return convert_priority(self.priority()); })
       .def("acknowledge", &Completion::acknowledge);
   module.def("acknowledge_all", acknowledge_all, "completions"_a);
 }
@@ -253,9 +262,10 @@ void bind_connection(py::module_& module) {
       .def_property_readonly("index", &Connection::index)
       .def("send", send_payload<Connection>, "accepted"_a, "payload"_a, py::kw_only(), "tag"_a = 0,
            "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
-           "headers"_a = py::tuple())
+           "headers"_a = py::tuple(), "priority"_a = "normal")
       .def("try_send", try_send_payload<Connection>, "accepted"_a, "payload"_a, py::kw_only(),
-           "tag"_a = 0, "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple())
+           "tag"_a = 0, "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple(),
+           "priority"_a = "normal")
       .def(
           "announce",
           [](Connection& self, std::uint64_t size, double delay) {
@@ -273,7 +283,8 @@ void bind_connection(py::module_& module) {
       .def("get_recovered_state", [](const Connection& self) {
         const RecoveredState state = call_without_gil([&] { return self.get_recovered_state(); });
         check_status(state.error ? *state.error : Status());
-        return get_type("RecoveredState")(state.pending_tags, state.last_stored_tag);
+        return get_type("RecoveredState")(state.pending_tags, state.last_stored_tag,
+                                          state.last_high_priority_tag);
       });
 }
 
@@ -301,10 +312,10 @@ void bind_group(py::module_& module) {
   py::class_<Group>(module, "Group")
       .def("send", send_payload<Group, Key>, "accepted"_a, "payload"_a, py::kw_only(), "tag"_a = 0,
            "ordered"_a = true, "timeout"_a = py::none(), "expires_at"_a = py::none(),
-           "headers"_a = py::tuple(), "key"_a = py::none())
+           "headers"_a = py::tuple(), "priority"_a = "normal", "key"_a = py::none())
       .def("try_send", try_send_payload<Group, Key>, "accepted"_a, "payload"_a, py::kw_only(),
            "tag"_a = 0, "ordered"_a = true, "expires_at"_a = py::none(), "headers"_a = py::tuple(),
-           "key"_a = py::none())
+           "priority"_a = "normal", "key"_a = py::none())
       .def("get_connections", &Group::get_connections, py::return_value_policy::reference_internal)
       .def(
           "get_member_index",

@@ -86,12 +86,13 @@ class MessageConverter {
       stream_id_ = convert_id(message.id().stream_id);
       sender_name_ = py::str(message.sender_name());
       connection_name_ = decode_text(message.connection_name());
+      priority_ = convert_priority(message.priority());
     }
     previous_ = &message;
     const py::tuple id_arguments =
         py::make_tuple(py::make_tuple(stream_id_, message.id().sequence));
     // In the order of the fields.
-    const std::array<py::object, 9> values{
+    const std::array<py::object, 10> values{
         py::memoryview(py::cast(message.share_payload())),
         take_reference(PyTuple_Type.tp_new(cast_type(id_type_), id_arguments.ptr(), nullptr)),
         sender_name_,
@@ -100,7 +101,8 @@ class MessageConverter {
         py::bool_(message.redelivered()),
         py::bool_(message.ordered()),
         py::int_(message.delivery_count()),
-        convert_headers(message.headers())};
+        convert_headers(message.headers()),
+        priority_};
     py::object result = take_reference(
         PyBaseObject_Type.tp_new(cast_type(message_type_), py::tuple().ptr(), nullptr));
     for (std::size_t index = 0; index < values.size(); ++index) {
@@ -120,11 +122,12 @@ class MessageConverter {
   py::object message_type_ = get_sql_type("BatchMessage");
   py::object id_type_ = get_type("MessageId");
   py::tuple field_names_ = message_type_.attr("__match_args__");
-  /// Consecutive messages of one stream share the three objects below.
+  /// Consecutive messages of one stream share the four objects below.
   const Message* previous_ = nullptr;
   py::object stream_id_;
   py::object sender_name_;
   py::object connection_name_;
+  py::object priority_;
 };
 
 /// The application may keep this object after `apply` has returned, or pass it to another thread.

@@ -135,6 +135,7 @@ UniqueId read_id(const py::handle& id);
 py::object convert_id(const MessageId& id);
 /// Decodes a peer's text, replacing invalid UTF-8.
 py::str decode_text(std::string_view text);
+py::object convert_priority(Priority priority);
 py::list convert_headers(const std::vector<Header>& headers);
 py::list convert_events(const std::vector<Event>& events);
 py::object convert_statistics(const SenderStatistics& statistics);

@@ -61,6 +61,10 @@ py::str decode_text(std::string_view text) {
   return py::bytes(text.data(), text.size()).attr("decode")("utf-8", "replace");
 }
 
+py::object convert_priority(Priority priority) {
+  return get_type("Priority")(to_string(priority));
+}
+
 py::list convert_events(const std::vector<Event>& events) {
   py::list result;
   for (const Event& event : events) {
@@ -79,9 +83,9 @@ py::list convert_events(const std::vector<Event>& events) {
       error =
           get_type("create_error")(to_string(event.error->code), decode_text(event.error->message));
     }
-    result.append(get_type("Event")(get_type("EventKind")(to_string(event.kind)),
-                                    decode_text(event.peer_name), error, ranges, settled_tags,
-                                    decode_text(event.receiver_name)));
+    result.append(get_type("Event")(
+        get_type("EventKind")(to_string(event.kind)), decode_text(event.peer_name), error, ranges,
+        settled_tags, decode_text(event.receiver_name), convert_priority(event.priority)));
   }
   return result;
 }

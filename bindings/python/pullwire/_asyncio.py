@@ -12,7 +12,7 @@ from ._batch import MessageBatch
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import Completion, Connection, Group, Message, PendingFlush
 from ._waiting import start_call, wait_before_cancellation
-from .types import Closed, Event, EventKind, Header, MessageId, ReceiverAddress, Timeout
+from .types import Closed, Event, EventKind, Header, MessageId, Priority, ReceiverAddress, Timeout
 
 if TYPE_CHECKING:
     from _typeshed import ReadableBuffer
@@ -288,16 +288,18 @@ class AsyncSender(_Adapter):
 
 
 class _AsyncTarget:
-    """Messages are accepted in the order of the calls, also while the send buffer is full."""
+    """The messages of one priority are accepted in call order, also while its buffer is full."""
 
     def __init__(self, sender: AsyncSender, target: Connection | Group) -> None:
         self._sender = sender
-        self._accept_lock = asyncio.Lock()
+        self._accept_locks = {priority: asyncio.Lock() for priority in Priority}
         self._call_count = 0
         self._connections = target.get_connections() if isinstance(target, Group) else [target]
 
-    async def _accept_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
-        async with self._accept_lock:
+    async def _accept_message(
+        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+    ) -> MessageId:
+        async with self._accept_locks[Priority(priority)]:
             self._call_count += 1
             task = asyncio.current_task()
             # A cancellation that the previous send put off comes before this message is accepted.
@@ -307,8 +309,10 @@ class _AsyncTarget:
                 await self._sender._wait_for_change()
             return message_id
 
-    async def _send_message(self, try_send: Callable[[], MessageId | None]) -> MessageId:
-        message_id = await self._accept_message(try_send)
+    async def _send_message(
+        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+    ) -> MessageId:
+        message_id = await self._accept_message(priority, try_send)
         with _label_cancellation(message_id):
             if await wait_before_cancellation(
                 lambda: self._sender._wait_until_stored(message_id),
@@ -317,8 +321,10 @@ class _AsyncTarget:
                 return message_id
         raise asyncio.CancelledError
 
-    async def _deliver_message(self, try_send: Callable[[], MessageId | None]) -> Completion:
-        message_id = await self._accept_message(try_send)
+    async def _deliver_message(
+        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+    ) -> Completion:
+        message_id = await self._accept_message(priority, try_send)
         with _label_cancellation(message_id):
             return await self._sender._wait_for_outcome(message_id)
 
@@ -341,6 +347,7 @@ class AsyncConnection(_AsyncTarget):
         ordered: bool = True,
         expires_at: float | None = None,
         headers: Sequence[Header] = (),
+        priority: Priority | str = Priority.NORMAL,
     ) -> MessageId:
         """Waits for buffer space and, with a durable outbox, for the sync.
 
@@ -349,9 +356,15 @@ class AsyncConnection(_AsyncTarget):
         While the outbox fails, a cancellation withdraws the message instead.
         """
         return await self._send_message(
+            priority,
             lambda: self.connection.try_send(
-                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers
-            )
+                payload,
+                tag=tag,
+                ordered=ordered,
+                expires_at=expires_at,
+                headers=headers,
+                priority=priority,
+            ),
         )
 
     async def deliver(
@@ -362,6 +375,7 @@ class AsyncConnection(_AsyncTarget):
         ordered: bool = True,
         expires_at: float | None = None,
         headers: Sequence[Header] = (),
+        priority: Priority | str = Priority.NORMAL,
     ) -> Completion:
         """Sends, and returns the outcome for the caller to acknowledge.
 
@@ -369,9 +383,15 @@ class AsyncConnection(_AsyncTarget):
         `message_id`, and the sender's iterator yields its outcome.
         """
         return await self._deliver_message(
+            priority,
             lambda: self.connection.try_send(
-                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers
-            )
+                payload,
+                tag=tag,
+                ordered=ordered,
+                expires_at=expires_at,
+                headers=headers,
+                priority=priority,
+            ),
         )
 
 
@@ -390,12 +410,20 @@ class AsyncGroup(_AsyncTarget):
         ordered: bool = True,
         expires_at: float | None = None,
         headers: Sequence[Header] = (),
+        priority: Priority | str = Priority.NORMAL,
         key: int | None = None,
     ) -> MessageId:
         return await self._send_message(
+            priority,
             lambda: self.group.try_send(
-                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers, key=key
-            )
+                payload,
+                tag=tag,
+                ordered=ordered,
+                expires_at=expires_at,
+                headers=headers,
+                priority=priority,
+                key=key,
+            ),
         )
 
     async def deliver(
@@ -406,10 +434,18 @@ class AsyncGroup(_AsyncTarget):
         ordered: bool = True,
         expires_at: float | None = None,
         headers: Sequence[Header] = (),
+        priority: Priority | str = Priority.NORMAL,
         key: int | None = None,
     ) -> Completion:
         return await self._deliver_message(
+            priority,
             lambda: self.group.try_send(
-                payload, tag=tag, ordered=ordered, expires_at=expires_at, headers=headers, key=key
-            )
+                payload,
+                tag=tag,
+                ordered=ordered,
+                expires_at=expires_at,
+                headers=headers,
+                priority=priority,
+                key=key,
+            ),
         )

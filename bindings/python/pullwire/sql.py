@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from . import _native
 from ._endpoints import Receiver, StrPath, _open_logs, close_on_exit
-from .types import Error, Event, Header, MessageId
+from .types import Error, Event, Header, MessageId, Priority
 
 if not hasattr(_native, "Consumer"):
     raise ImportError("pullwire was built without SQL; build it with PULLWIRE_BUILD_STORES=ON")
@@ -45,6 +45,7 @@ class BatchMessage:
     ordered: bool
     delivery_count: int
     headers: list[Header]
+    priority: Priority = Priority.NORMAL
 
 
 def open_receipt_store(database: Sqlite | Postgres) -> _native.BuiltInReceiptStore:

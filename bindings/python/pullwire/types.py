@@ -58,6 +58,13 @@ class Cancellation(enum.StrEnum):
     EXPIRED = enum.auto()
 
 
+class Priority(enum.StrEnum):
+    """A HIGH message goes ahead of the NORMAL ones. Each class has its own order."""
+
+    NORMAL = enum.auto()
+    HIGH = enum.auto()
+
+
 class Compression(enum.StrEnum):
     """A sender's codec. LZ4 saves CPU time at both ends, and ZSTD suits narrow links.
 
@@ -148,6 +155,7 @@ class ReceiverAddress:
 class RecoveredState:
     pending_tags: list[int]
     last_stored_tag: int | None
+    last_high_priority_tag: int | None = None
 
 
 @dataclass(frozen=True)
@@ -188,6 +196,7 @@ class Event:
     ranges: list[StreamRange]
     settled_tags: list[SettledTags]
     receiver_name: str = ""
+    priority: Priority = Priority.NORMAL
 
 
 @dataclass(frozen=True)

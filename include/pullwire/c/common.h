@@ -64,6 +64,12 @@ typedef enum pullwire_cancellation {
   PULLWIRE_CANCELLATION_EXPIRED
 } pullwire_cancellation;
 
+/* See SendOptions::priority. */
+typedef enum pullwire_priority {
+  PULLWIRE_PRIORITY_NORMAL,
+  PULLWIRE_PRIORITY_HIGH
+} pullwire_priority;
+
 /* See Header in types.hpp. */
 typedef struct pullwire_header {
   const char* name;
@@ -158,6 +164,8 @@ typedef struct pullwire_event {
   const pullwire_settled_tags* settled_tags;
   size_t settled_tags_count;
   const char* receiver_name;
+  /* The class of the messages that the event concerns; see Event::priority. */
+  pullwire_priority priority;
 } pullwire_event;
 
 /* `event` is valid until the callback returns. The callback may call into the library.

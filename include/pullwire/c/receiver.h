@@ -72,6 +72,7 @@ typedef struct pullwire_message {
   const char* connection_name;
   const pullwire_header* headers;
   size_t header_count;
+  pullwire_priority priority;
 } pullwire_message;
 
 pullwire_status pullwire_receiver_open(const pullwire_receiver_options* options,

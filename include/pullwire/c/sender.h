@@ -100,6 +100,8 @@ typedef struct pullwire_send_options {
   int64_t expires_at;
   const pullwire_header* headers;
   size_t header_count;
+  /* A pullwire_priority. */
+  uint64_t priority;
 } pullwire_send_options;
 
 typedef struct pullwire_completion {
@@ -116,6 +118,7 @@ typedef struct pullwire_completion {
   size_t reply_size;
   bool reply_dropped;
   pullwire_cancellation cancellation;
+  pullwire_priority priority;
 } pullwire_completion;
 
 /* Takes ownership of `completion`: acknowledge or free it, now or later. */
@@ -126,6 +129,8 @@ typedef struct pullwire_recovered_state {
   size_t pending_tag_count;
   bool has_last_stored_tag;
   uint64_t last_stored_tag;
+  bool has_last_high_priority_tag;
+  uint64_t last_high_priority_tag;
 } pullwire_recovered_state;
 
 /* A message in a directory outbox, or its unacknowledged outcome. See pullwire/outbox.hpp. */

@@ -59,9 +59,7 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   if (!layout) {
     return layout;
   }
-  for (const std::string& name : layout->connection_names) {
-    register_connection(now, name);
-  }
+  register_connections(now);
   finish_update(lock);
   return layout;
 }
@@ -117,6 +115,9 @@ Result<MessageId> SenderRuntime::send_to_group(std::uint32_t group_index, std::u
                                                Payload payload, SendOptions options,
                                                std::optional<Duration> timeout) {
   options.ordered = options.ordered && options.key.has_value();
+  if (options.priority != Priority::normal) {
+    return send_message(first_index, std::move(payload), options, timeout);
+  }
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
   const Result<Destination> destination =
       choose_connection(group_index, first_index, options, deadline);
@@ -153,27 +154,28 @@ Group::Group(std::uint32_t index, std::vector<Connection> connections,
 Result<MessageId> Group::send(std::span<const std::byte> payload, const SendOptions& options,
                               Duration timeout) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_to_group(index_, connections_[0].index(), payload, options, timeout);
+    return runtime_->send_to_group(index_, connections_[0].queue_index_, payload, options, timeout);
   });
 }
 
 Result<MessageId> Group::send(SharedPayload payload, const SendOptions& options, Duration timeout) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
-                                   timeout);
+    return runtime_->send_to_group(index_, connections_[0].queue_index_, std::move(payload),
+                                   options, timeout);
   });
 }
 
 Result<MessageId> Group::try_send(std::span<const std::byte> payload, const SendOptions& options) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_to_group(index_, connections_[0].index(), payload, options, std::nullopt);
+    return runtime_->send_to_group(index_, connections_[0].queue_index_, payload, options,
+                                   std::nullopt);
   });
 }
 
 Result<MessageId> Group::try_send(SharedPayload payload, const SendOptions& options) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_to_group(index_, connections_[0].index(), std::move(payload), options,
-                                   std::nullopt);
+    return runtime_->send_to_group(index_, connections_[0].queue_index_, std::move(payload),
+                                   options, std::nullopt);
   });
 }
 

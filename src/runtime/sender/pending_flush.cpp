@@ -8,7 +8,7 @@ namespace pullwire {
 PendingFlush::PendingFlush(const Sender& sender) : PendingFlush(sender.runtime_, std::nullopt) {}
 
 PendingFlush::PendingFlush(const Connection& connection)
-    : PendingFlush(connection.runtime_, connection.index()) {}
+    : PendingFlush(connection.runtime_, connection.queue_index_) {}
 
 PendingFlush::PendingFlush(std::shared_ptr<SenderRuntime> runtime,
                            std::optional<std::uint32_t> connection_index)

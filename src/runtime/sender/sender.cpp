@@ -26,54 +26,59 @@ void Completion::acknowledge_all(std::span<Completion> completions) {
   }
 }
 
-Connection::Connection(std::uint32_t index, std::shared_ptr<SenderRuntime> runtime)
-    : index_(index), runtime_(std::move(runtime)) {}
+Connection::Connection(std::uint32_t queue_index, std::shared_ptr<SenderRuntime> runtime)
+    : index_(runtime->inspect_core(
+          [&](const SenderCore& core) { return core.get_public_index(queue_index); })),
+      queue_index_(queue_index),
+      runtime_(std::move(runtime)) {}
 
 Result<MessageId> Connection::send(std::span<const std::byte> payload, const SendOptions& options,
                                    Duration timeout) {
   return call_unless_inherited(
-      *runtime_, [&] { return runtime_->send_message(index_, payload, options, timeout); });
+      *runtime_, [&] { return runtime_->send_message(queue_index_, payload, options, timeout); });
 }
 
 Result<MessageId> Connection::send(SharedPayload payload, const SendOptions& options,
                                    Duration timeout) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_message(index_, std::move(payload), options, timeout);
+    return runtime_->send_message(queue_index_, std::move(payload), options, timeout);
   });
 }
 
 Result<MessageId> Connection::try_send(std::span<const std::byte> payload,
                                        const SendOptions& options) {
-  return call_unless_inherited(
-      *runtime_, [&] { return runtime_->send_message(index_, payload, options, std::nullopt); });
+  return call_unless_inherited(*runtime_, [&] {
+    return runtime_->send_message(queue_index_, payload, options, std::nullopt);
+  });
 }
 
 Result<MessageId> Connection::try_send(SharedPayload payload, const SendOptions& options) {
   return call_unless_inherited(*runtime_, [&] {
-    return runtime_->send_message(index_, std::move(payload), options, std::nullopt);
+    return runtime_->send_message(queue_index_, std::move(payload), options, std::nullopt);
   });
 }
 
 void Connection::announce(std::uint64_t size, Duration delay) {
-  call_unless_inherited(*runtime_, [&] { runtime_->announce_message(index_, size, delay); });
+  call_unless_inherited(*runtime_, [&] { runtime_->announce_message(queue_index_, size, delay); });
 }
 
 void Connection::set_input_backlog(const InputBacklog& backlog) {
-  call_unless_inherited(*runtime_, [&] { runtime_->set_input_backlog(index_, backlog); });
+  call_unless_inherited(*runtime_, [&] { runtime_->set_input_backlog(queue_index_, backlog); });
 }
 
 Status Connection::flush(Duration timeout) {
-  return call_unless_inherited(*runtime_, [&] { return runtime_->flush(index_, timeout); });
+  return call_unless_inherited(*runtime_, [&] { return runtime_->flush(queue_index_, timeout); });
 }
 
 RecoveredState Connection::get_recovered_state() const {
-  return call_unless_inherited(*runtime_, [&] { return runtime_->get_recovered_state(index_); });
+  return call_unless_inherited(*runtime_,
+                               [&] { return runtime_->get_recovered_state(queue_index_); });
 }
 
 std::optional<UniqueId> Connection::get_receipt_store_id() const {
   return call_unless_inherited(*runtime_, [&] {
     return runtime_->inspect_core(
-        [&](const SenderCore& core) { return core.get_receipt_store_id(index_); });
+        [&](const SenderCore& core) { return core.get_receipt_store_id(queue_index_); });
   });
 }
 

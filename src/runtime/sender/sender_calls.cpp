@@ -4,6 +4,7 @@
 #include "crypto/tls_context.hpp"
 #include "runtime/options.hpp"
 #include "runtime/sender/sender_runtime.hpp"
+#include "sender/connection/urgent_lanes.hpp"
 #include "store/outbox/outbox_records.hpp"
 #include "wire/headers.hpp"
 
@@ -48,14 +49,20 @@ Result<std::uint32_t> SenderRuntime::connect(const ConnectOptions& options) noex
   const Instant now = read_clock();
   auto index = core_.add_connection(now, *parsed);
   if (index) {
-    register_connection(now, parsed->get_name());
+    register_connections(now);
     finish_update(lock);
   }
   return index;
 }
 
-void SenderRuntime::register_connection(Instant now, const std::string& name) {
-  connections_.push_back({.name = name});
+void SenderRuntime::register_connections(Instant now) {
+  if (connections_.size() == core_.count_connections()) {
+    return;
+  }
+  for (auto index = static_cast<std::uint32_t>(connections_.size());
+       index < core_.count_connections(); ++index) {
+    connections_.push_back({core_.get_public_name(index), core_.get_priority(index)});
+  }
   // The handshake's public-key work is left to the I/O thread.
   has_new_connection_ = true;
   poll_time_ = now;
@@ -65,7 +72,27 @@ void SenderRuntime::register_connection(Instant now, const std::string& name) {
 Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Payload payload,
                                               const SendOptions& options,
                                               std::optional<Duration> timeout) {
-  return send_to_destination({connection_index}, std::move(payload), options, timeout);
+  if (options.priority > Priority::high) {
+    return Error{ErrorCode::invalid_argument, fmt::format("priority is {}; expected normal or high",
+                                                          static_cast<int>(options.priority))};
+  }
+  const Result<std::uint32_t> index =
+      options.priority == Priority::high ? open_urgent_lane(connection_index) : connection_index;
+  if (!index) {
+    return index.error();
+  }
+  return send_to_destination({*index}, std::move(payload), options, timeout);
+}
+
+Result<std::uint32_t> SenderRuntime::open_urgent_lane(std::uint32_t connection_index) noexcept {
+  const std::lock_guard lock(mutex_);
+  if (state_ != State::open) {
+    return make_closed_error();
+  }
+  const Instant now = read_clock();
+  Result<std::uint32_t> index = core_.open_urgent_lane(now, connection_index);
+  register_connections(now);
+  return index;
 }
 
 Result<MessageId> SenderRuntime::send_to_destination(Destination destination, Payload payload,
@@ -200,7 +227,9 @@ void SenderRuntime::end_turn(std::uint32_t connection_index, Instant expiry_time
   progress_condition_.notify_all();
   if (connection.expects_writable && connection.turns.may_overtake()) {
     // The core does not know of a `try_send` that was refused for a waiting thread.
-    publish_event({.kind = EventKind::writable, .peer_name = connection.name});
+    publish_event({.kind = EventKind::writable,
+                   .peer_name = connection.name,
+                   .priority = connection.priority});
     poll_time_ = read_clock();
     advance_timer();
   }
@@ -288,7 +317,7 @@ void SenderRuntime::acknowledge_outcomes(std::span<const Completion> completions
   }
   const Instant now = read_clock();
   for (const Completion& completion : completions) {
-    core_.acknowledge_outcome(now, completion.connection_index(), completion.id().sequence);
+    core_.acknowledge_outcome(now, completion.data_.queue_index, completion.id().sequence);
   }
   has_progress_ = true;
   if (is_durable_) {
@@ -314,7 +343,8 @@ FlushTargets SenderRuntime::begin_flush(std::optional<std::uint32_t> connection_
   const std::lock_guard lock(mutex_);
   FlushTargets targets{.covers_sender = !connection_index};
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (connection_index.value_or(index) == index) {
+    if (connection_index.value_or(index) == index ||
+        core_.find_urgent_lane(*connection_index) == index) {
       targets.next_sequences.emplace_back(index, core_.get_progress(index).next_sequence);
     }
   }
@@ -376,6 +406,15 @@ Status SenderRuntime::check_unconnected_names(ErrorCode code) {
 }
 
 RecoveredState SenderRuntime::get_recovered_state(std::uint32_t connection_index) {
+  RecoveredState state = read_recovered_state(connection_index);
+  if (const auto lane_index = inspect_core(
+          [&](const SenderCore& core) { return core.find_own_urgent_lane(connection_index); })) {
+    merge_recovered_state(state, read_recovered_state(*lane_index), has_increasing_tags_);
+  }
+  return state;
+}
+
+RecoveredState SenderRuntime::read_recovered_state(std::uint32_t connection_index) {
   Lock lock(mutex_);
   const MessageLedger& ledger = core_.get_outbox().get_ledger(connection_index);
   lock.unlock();

@@ -161,6 +161,7 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       revocation_file_(options.outbox.value_or(Outbox()).directory, engine_),
       compression_(options.compression),
       is_durable_(resources.outbox != nullptr),
+      has_increasing_tags_(options.increasing_tags),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)),
@@ -242,6 +243,7 @@ void SenderRuntime::advance_timer() {
 }
 
 void SenderRuntime::collect_output(Instant now) {
+  register_connections(now);
   const std::size_t previous_count = completions_.size();
   core_.take_completions(completions_);
   has_progress_ |= completions_.size() > previous_count;
@@ -265,7 +267,9 @@ void SenderRuntime::collect_output(Instant now) {
 }
 
 void SenderRuntime::publish_event(Event event) {
-  const auto connection = std::ranges::find(connections_, event.peer_name, &ConnectionState::name);
+  const auto connection = std::ranges::find_if(connections_, [&](const ConnectionState& state) {
+    return state.priority == event.priority && state.name == event.peer_name;
+  });
   if (connection != connections_.end() && event.kind == EventKind::writable &&
       !std::exchange(connection->expects_writable, false)) {
     return;

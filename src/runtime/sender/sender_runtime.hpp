@@ -110,7 +110,9 @@ class SenderRuntime : public ProcessBound {
   enum class State : std::uint8_t { open, draining, closed, shut_down };
 
   struct ConnectionState {
+    /// As in its events.
     std::string name;
+    Priority priority = Priority::normal;
     /// A `try_send` was refused. Blocking sends need no EventKind::writable.
     bool expects_writable = false;
     SendTurns turns;
@@ -148,8 +150,12 @@ class SenderRuntime : public ProcessBound {
 
   /// Records the pending messages of `name` below `end_sequence`. Runs on the outbox's thread.
   void audit_removal(const std::string& name, std::uint64_t end_sequence);
-  /// Follows the core's acceptance of a connection.
-  void register_connection(Instant now, const std::string& name);
+  /// Takes the connections that the core has added since the previous call.
+  void register_connections(Instant now);
+  /// Returns the index of the connection's urgent lane.
+  Result<std::uint32_t> open_urgent_lane(std::uint32_t connection_index) noexcept;
+  /// Reads the state of one connection, without its urgent lane.
+  RecoveredState read_recovered_state(std::uint32_t connection_index);
   Result<Destination> choose_connection(std::uint32_t group_index, std::uint32_t first_index,
                                         const SendOptions& options,
                                         std::optional<Instant> deadline) noexcept;
@@ -200,6 +206,7 @@ class SenderRuntime : public ProcessBound {
   PayloadCodec codec_;
   const Compression compression_;
   const bool is_durable_;
+  const bool has_increasing_tags_;
   const bool has_explicit_acknowledgement_;
   /// Guards `outbox_`, and is never taken under `mutex_`.
   FairMutex outbox_mutex_;

@@ -143,7 +143,9 @@ void SenderConnection::start_attachment(Instant now, std::optional<Attachment>& 
     if (group_store_ != nullptr) {
       request.required_store_id = group_store_->get_id();
     } else if (!is_primary || is_return) {
-      request.required_store_id = ledger_.get_store_id();
+      request.required_store_id = ledger_.get_store_id() || base_ledger_ == nullptr
+                                      ? ledger_.get_store_id()
+                                      : base_ledger_->get_store_id();
     }
     if (!is_return) {
       required_store_id_ = request.required_store_id;
@@ -388,6 +390,10 @@ Instant SenderConnection::resume_transmission(Instant now) {
     return kNever;
   } else if (history_.has_unstored_report()) {
     detach_from_receiver(now, {ErrorCode::closed, "the sender attaches again with a report"});
+    return kNever;
+  } else if (group_store_ == nullptr && base_ledger_ == nullptr &&
+             history_.has_group_connections()) {
+    // The core first opens the urgent lane that the reply names, which may have its tags.
     return kNever;
   } else if (is_held_ || now < resume_time_) {
     return is_held_ ? kNever : resume_time_;

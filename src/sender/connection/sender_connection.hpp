@@ -76,6 +76,9 @@ class SenderConnection {
   /// The sum of the sizes of the messages that this start has accepted.
   std::uint64_t get_offered_size() const { return offered_size_; }
   void add_offered_size(std::uint64_t size) { offered_size_ += size; }
+  /// For an urgent lane outside a group. Until it has had a store, a standby must have that of
+  /// `base`.
+  void set_base_ledger(const MessageLedger& base) { base_ledger_ = &base; }
 
   /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
   bool acknowledge_reports(Instant now);
@@ -183,6 +186,7 @@ class SenderConnection {
   GroupStore* group_store_ = nullptr;
   /// Null unless the connection fetches its group's member list.
   MemberListObserver* list_observer_ = nullptr;
+  const MessageLedger* base_ledger_ = nullptr;
   /// As in the latest request of `attachment_`.
   std::optional<UniqueId> required_store_id_;
   /// Whether the outbox may lack the group's store id, so that a restart could choose another.

@@ -64,10 +64,11 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
     : context_(context),
       connection_index_(connection_index),
       name_(config.get_name()),
-      budget_(context, connection_index, config.send_buffer),
+      budget_(context, connection_index, config.send_buffer, get_connection_priority(name_)),
       backlog_(now, recovered,
                context.outbox_clock.convert_submit_time(now, recovered.backlog.first_submit_time)),
-      queue_(backlog_.empty() ? recovered.next_sequence : backlog_.get_first_sequence()),
+      queue_(backlog_.empty() ? recovered.next_sequence : backlog_.get_first_sequence(),
+             get_connection_priority(name_)),
       meter_(queue_, backlog_, recovered),
       next_sequence_(recovered.next_sequence),
       stored_sequence_(recovered.next_sequence),
@@ -304,6 +305,11 @@ SendBudget::Scope MessageLedger::get_backlog_scope() const {
                                                : SendBudget::Scope::messages_and_outcomes;
 }
 
+std::uint64_t MessageLedger::get_max_read_charge() const {
+  return std::min({kMaxReadCharge, budget_.get_free_charge(get_backlog_scope()),
+                   context_.outbox.get_request_limit()});
+}
+
 std::optional<OutboxRead> MessageLedger::plan_read() {
   std::vector<std::uint64_t> sequences;
   for (const auto& [sequence, fingerprint] : requested_fingerprints_) {
@@ -319,11 +325,10 @@ std::optional<OutboxRead> MessageLedger::plan_read() {
     if (!swapper_.has_room_to_reload(get_backlog_scope())) {
       return std::nullopt;
     }
-    return OutboxRead{
-        .connection_name = name_,
-        .sequences = missing.front(),
-        .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge(get_backlog_scope())),
-        .may_first_exceed_bound = true};
+    return OutboxRead{.connection_name = name_,
+                      .sequences = missing.front(),
+                      .max_charge = get_max_read_charge(),
+                      .may_first_exceed_bound = true};
   }
   const std::uint64_t begin = queue_.get_next_sequence();
   if (queue_.is_throttled() && queue_.has_later_unordered() &&
@@ -337,7 +342,7 @@ std::optional<OutboxRead> MessageLedger::plan_read() {
   return OutboxRead{
       .connection_name = name_,
       .sequences = {begin, std::min(stored_sequence_, begin + budget_.get_free_count())},
-      .max_charge = std::min(kMaxReadCharge, budget_.get_free_charge(get_backlog_scope())),
+      .max_charge = get_max_read_charge(),
       .may_first_exceed_bound = next_read_charge_ != 0,
       .current_time = context_.read_expiry_clock()};
 }
@@ -532,7 +537,7 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
   context_.completions.push_back({get_accepted_id(outcome.sequence), outcome.tag, outcome.outcome,
                                   outcome.rejection_code, outcome.rejection_reason,
                                   connection_index_, outcome.reply, outcome.is_reply_dropped,
-                                  outcome.cancellation});
+                                  outcome.cancellation, get_priority()});
 }
 
 void MessageLedger::add_audit_record(const StoredOutcome& outcome) {
@@ -672,7 +677,8 @@ void MessageLedger::abandon_message(const StoredMessage& message) {
   context_.completions.push_back({.id = get_accepted_id(message.sequence),
                                   .tag = message.tag,
                                   .outcome = Outcome::unknown,
-                                  .connection_index = connection_index_});
+                                  .connection_index = connection_index_,
+                                  .priority = get_priority()});
   withdraw_message(message.sequence);
 }
 

@@ -17,6 +17,7 @@ class MessageLedger {
                 const ConnectionConfig& config, RecoveredConnection recovered);
 
   const std::string& get_name() const { return name_; }
+  Priority get_priority() const { return queue_.get_priority(); }
   SendQueue& get_queue() { return queue_; }
   const SendQueue& get_queue() const { return queue_; }
   const RecoveredState& get_recovered_state() const { return recovered_state_; }
@@ -170,6 +171,7 @@ class MessageLedger {
   void load_message(Instant now, const StoredMessage* stored, std::uint32_t lost_fingerprint = 0);
   /// Returns what counts against the window for the next message to be read.
   SendBudget::Scope get_backlog_scope() const;
+  std::uint64_t get_max_read_charge() const;
   /// Returns the first missing payload's sequence, or else the backlog's first one.
   std::uint64_t get_read_sequence() const;
   /// Takes the missing payloads from `result`, and appends the ids of those that it lacks to

@@ -78,23 +78,37 @@ void OutboxScheduler::store_clock(Instant now) {
   }
 }
 
-bool OutboxScheduler::prepare_read(Instant now) {
+bool OutboxScheduler::choose_read(Instant now, bool is_commit_due) {
   context_.may_need_read =
       context_.may_need_read && std::ranges::any_of(ledgers_, &MessageLedger::may_need_read);
-  if (!context_.may_need_read) {
+  if (!context_.may_need_read || (is_commit_due && request_.read)) {
     return false;
   }
+  for (const Priority priority : share_.get_order()) {
+    const bool has_read = prepare_read(now, priority);
+    if (has_read ||
+        (priority == Priority::high && is_commit_due && context_.outbox.has_urgent_record())) {
+      share_.count_turn(priority);
+      return has_read;
+    }
+  }
+  return false;
+}
+
+bool OutboxScheduler::prepare_read(Instant now, Priority priority) {
+  std::size_t& last_index = class_read_indexes_.at(static_cast<std::size_t>(priority));
   for (std::size_t offset = 1; offset <= ledgers_.size() && !context_.is_closed; ++offset) {
-    const std::size_t index = (read_index_ + offset) % ledgers_.size();
+    const std::size_t index = (last_index + offset) % ledgers_.size();
     const auto retry = read_retry_times_.find(index);
-    if (retry != read_retry_times_.end() && now < retry->second) {
+    if (ledgers_[index]->get_priority() != priority ||
+        (retry != read_retry_times_.end() && now < retry->second)) {
       continue;
     }
     if (std::optional<OutboxRead> read = ledgers_[index]->plan_read()) {
       read->skips_unreadable_blocks =
           read_failure_counts_[index] * kStorageRetryInterval >= kReadErrorTimeout;
       request_ = {.read = std::move(read)};
-      read_index_ = index;
+      read_index_ = last_index = index;
       return true;
     }
   }
@@ -107,7 +121,7 @@ const OutboxRequest* OutboxScheduler::take_request(Instant now) {
   }
   store_clock(now);
   const bool is_commit_due = context_.outbox.get_due_time() <= now;
-  if ((is_commit_due && request_.read) || !prepare_read(now)) {
+  if (!choose_read(now, is_commit_due)) {
     // A commit also repairs the journal.
     if (!std::exchange(is_repair_due_, false) && !is_commit_due) {
       return nullptr;

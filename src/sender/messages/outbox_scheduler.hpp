@@ -5,7 +5,8 @@
 
 namespace pullwire {
 
-/// One request is out at a time. Commits and reads take turns.
+/// One request is out at a time. Commits and reads take turns, except that those of urgent lanes go
+/// first.
 class OutboxScheduler {
  public:
   OutboxScheduler(SenderContext& context, RecoveredOutbox recovered);
@@ -65,7 +66,10 @@ class OutboxScheduler {
   };
 
   void store_clock(Instant now);
-  bool prepare_read(Instant now);
+  /// Returns whether it has put a read for a connection with `priority` into `request_`.
+  bool prepare_read(Instant now, Priority priority);
+  /// Returns whether it has put a read into `request_`, which then precedes a commit that is due.
+  bool choose_read(Instant now, bool is_commit_due);
   void handle_commit(Instant now, const OutboxResponse& response);
   void handle_read(Instant now, const OutboxRead& read, const OutboxResponse& response);
   /// The names that `usage` lacks keep their values.
@@ -82,6 +86,10 @@ class OutboxScheduler {
   std::optional<Instant> request_time_;
   /// The connection of the last read.
   std::size_t read_index_ = 0;
+  /// By Priority, the connection of the last read.
+  std::array<std::size_t, 2> class_read_indexes_{};
+  /// Between the reads of the normal class and the requests that pass them.
+  PriorityShare share_;
   /// By connection index, when a read that has failed is tried again.
   std::map<std::size_t, Instant> read_retry_times_;
   /// By connection index, how many reads in a row have failed.

@@ -19,6 +19,10 @@ const StoredMessage* find_message(const OutboxRecord& record) {
   return std::get_if<StoredMessage>(&record.change);
 }
 
+bool is_urgent(const OutboxRecord& record) {
+  return get_connection_priority(record.connection_name) == Priority::high;
+}
+
 }  // namespace
 
 void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, OutboxRecord record) {
@@ -28,6 +32,7 @@ void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, Outbo
     const std::uint64_t charge = get_message_charge(message->payload.bytes.size());
     progress_[connection_index].unstored_charge += charge;
     unstored_charge_ += charge;
+    urgent_charge_ += is_urgent(record) ? charge : 0;
   }
   const bool is_ordered_with_messages =
       message != nullptr || std::holds_alternative<StreamStart>(record.change);
@@ -35,6 +40,7 @@ void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, Outbo
                          : std::holds_alternative<StoredOutcome>(record.change) ? outcome_queue
                                                                                 : other_queue];
   const bool may_wait = std::holds_alternative<StoredAcknowledgement>(record.change);
+  has_urgent_record_ |= !may_wait && is_urgent(record);
   queue.due_time = std::min(queue.due_time, may_wait ? now + kAcknowledgementDelay : now);
   queue.entries.push_back({std::move(record), connection_index});
 }
@@ -50,6 +56,7 @@ void OutboxWriter::release_charge(const Entry& entry) {
     const std::uint64_t charge = get_message_charge(message->payload.bytes.size());
     progress_[entry.connection_index].unstored_charge -= charge;
     unstored_charge_ -= charge;
+    urgent_charge_ -= is_urgent(entry.record) ? charge : 0;
   }
 }
 
@@ -94,6 +101,7 @@ Instant OutboxWriter::get_due_time() const {
 
 std::span<const OutboxRecord> OutboxWriter::take_batch(Instant now) {
   batch_time_ = now;
+  has_urgent_record_ = false;
   for (Queue& queue : queues_) {
     const bool may_draw = (is_closed_ || now >= queue.retry_time) &&
                           (&queue == &queues_[other_queue] || queues_[other_queue].entries.empty());
@@ -122,11 +130,13 @@ std::vector<OutboxWriter::Entry> OutboxWriter::finish_batch(Instant now) {
     }
   }
   has_doubtful_batch_ = false;
+  const std::uint64_t previous_charge = unstored_charge_;
   std::vector<Entry> entries;
   entries.reserve(batch_.size());
   for (std::size_t index = 0; index < batch_.size(); ++index) {
     release_charge(entries.emplace_back(Entry{std::move(batch_[index]), batch_indexes_[index]}));
   }
+  request_limit_.add_commit(previous_charge - unstored_charge_, now - batch_time_);
   batch_.clear();
   batch_indexes_.clear();
   return entries;

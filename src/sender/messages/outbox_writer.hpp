@@ -7,7 +7,9 @@
 #include <vector>
 
 #include "base/time.hpp"
+#include "sender/messages/request_size_limit.hpp"
 #include "store/outbox/outbox_store.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 
@@ -69,6 +71,15 @@ class OutboxWriter {
   };
   Progress get_progress(std::uint32_t connection_index) const;
   std::uint64_t get_unstored_charge() const { return unstored_charge_; }
+  std::uint64_t get_unstored_normal_charge() const { return unstored_charge_ - urgent_charge_; }
+  /// Call it when an urgent lane is opened.
+  void limit_requests() { are_requests_limited_ = true; }
+  /// See RequestSizeLimit. It is UINT64_MAX until `limit_requests`.
+  std::uint64_t get_request_limit() const {
+    return are_requests_limited_ ? request_limit_.get_charge() : UINT64_MAX;
+  }
+  /// Returns whether an urgent lane has added a record that cannot wait since the latest batch.
+  bool has_urgent_record() const { return has_urgent_record_; }
 
   /// Makes all records due from now on. Removes and returns the messages that are not in a batch
   /// and cannot be recovered from a failed one. Call it again after each batch.
@@ -102,6 +113,11 @@ class OutboxWriter {
   /// By connection index.
   std::vector<Progress> progress_;
   std::uint64_t unstored_charge_ = 0;
+  /// The part of it for Priority::high.
+  std::uint64_t urgent_charge_ = 0;
+  bool has_urgent_record_ = false;
+  RequestSizeLimit request_limit_;
+  bool are_requests_limited_ = false;
   /// A failed batch may be on the disk, and no later commit has replaced it.
   bool has_doubtful_batch_ = false;
   /// Its messages, after `close`.

@@ -5,6 +5,13 @@
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire {
+namespace {
+
+/// An urgent lane may hold this much, and a sixteenth of `Outbox::max_size` at most, even if the
+/// outbox is full. The other connections leave it no room until it has been opened.
+constexpr std::uint64_t kMaxUrgentExcess = 1_MiB;
+
+}  // namespace
 
 void SendBudget::add_message(std::uint64_t size) {
   ++message_count_;
@@ -64,10 +71,20 @@ SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
   if (get_unstored_charge() + outcome_charge_ + charge > send_buffer_) {
     return Limit::send_buffer;
   }
+  // No write passes an earlier one, or `last_stored_tag` would not cover all earlier messages. An
+  // urgent message therefore waits for this much.
+  if (priority_ == Priority::normal &&
+      context_.outbox.get_unstored_normal_charge() >= context_.outbox.get_request_limit()) {
+    return Limit::write_size;
+  }
   // The backlog of one connection leaves a share to each of the others.
   const OutboxSpace& space = context_.outbox_space;
   const std::uint64_t share = get_outbox_share();
   const std::uint64_t own_usage = outbox_usage_ + get_unstored_charge();
+  if (priority_ == Priority::high &&
+      own_usage + charge <= std::min(kMaxUrgentExcess, space.max_size / 16)) {
+    return Limit::none;
+  }
   const std::uint64_t reserved_size =
       own_usage == 0 || own_usage + charge <= share ? 0 : space.total_share - share;
   return get_outbox_size() + charge + reserved_size <= std::max(space.max_size, kMinMessageCharge)
@@ -92,6 +109,11 @@ Status SendBudget::check_acceptance(std::uint64_t size) {
     return Error{ErrorCode::would_block,
                  fmt::format("the outbox holds {} bytes, and its max_size is {}", get_outbox_size(),
                              context_.outbox_space.max_size)};
+  }
+  if (limit == Limit::write_size) {
+    return Error{ErrorCode::would_block,
+                 fmt::format("{} bytes with normal priority are waiting for the outbox's sync",
+                             context_.outbox.get_unstored_normal_charge())};
   }
   const std::uint64_t message_charge = context_.is_durable ? get_unstored_charge() : window_charge_;
   return Error{ErrorCode::would_block, fmt::format("the send buffer holds {} of {} bytes",

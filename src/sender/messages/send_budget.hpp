@@ -11,10 +11,12 @@ class SendBudget {
   /// What counts against the window.
   enum class Scope : std::uint8_t { messages_and_outcomes, messages };
 
-  SendBudget(SenderContext& context, std::uint32_t connection_index, std::uint64_t send_buffer)
+  SendBudget(SenderContext& context, std::uint32_t connection_index, std::uint64_t send_buffer,
+             Priority priority)
       : context_(context),
         connection_index_(connection_index),
-        send_buffer_(std::max(send_buffer, kMinMessageCharge)) {}
+        send_buffer_(std::max(send_buffer, kMinMessageCharge)),
+        priority_(priority) {}
 
   void add_message(std::uint64_t size);
   void remove_message(std::uint64_t size);
@@ -43,7 +45,7 @@ class SendBudget {
   bool take_writable_flag();
 
  private:
-  enum class Limit : std::uint8_t { none, send_buffer, message_count, outbox_size };
+  enum class Limit : std::uint8_t { none, send_buffer, message_count, outbox_size, write_size };
   Limit find_exceeded_limit(std::uint64_t size) const;
   std::uint64_t get_unstored_charge() const;
   std::uint64_t get_outbox_size() const;
@@ -51,6 +53,7 @@ class SendBudget {
   SenderContext& context_;
   std::uint32_t connection_index_;
   std::uint64_t send_buffer_;
+  Priority priority_;
   std::uint64_t message_count_ = 0;
   std::uint64_t window_charge_ = 0;
   std::uint64_t outcome_charge_ = 0;

@@ -67,8 +67,10 @@ class SendQueue {
  public:
   static constexpr std::uint64_t kHeaderPositions = 27;
 
-  explicit SendQueue(std::uint64_t first_sequence)
-      : stored_sequence_(first_sequence), next_sequence_(first_sequence) {}
+  explicit SendQueue(std::uint64_t first_sequence, Priority priority = Priority::normal)
+      : priority_(priority), stored_sequence_(first_sequence), next_sequence_(first_sequence) {}
+
+  Priority get_priority() const { return priority_; }
 
   /// Returns the sequence of the oldest message that is not completed.
   std::uint64_t get_first_sequence() const {
@@ -215,6 +217,7 @@ class SendQueue {
   DataFrame make_message_frame(const OutgoingMessage& message, std::uint32_t offset,
                                bool is_whole_message) const;
 
+  Priority priority_;
   std::uint64_t expiry_clock_ = 0;
   Instant expiry_clock_time_;
   Instant session_start_time_;

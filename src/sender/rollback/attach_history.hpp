@@ -100,6 +100,7 @@ class AttachHistory {
   std::vector<std::string> take_group_connections() {
     return std::exchange(group_connections_, {});
   }
+  bool has_group_connections() const { return !group_connections_.empty(); }
   /// Returns the record in the attach state of a connection that is not open.
   static std::vector<std::byte> read_group_record(std::span<const std::byte> attach_state) {
     return decode_state(attach_state).group_record;

@@ -114,12 +114,15 @@ Duration ConnectionSet::get_unsent_age(Instant now) const {
 }
 
 AttachedConnection* ConnectionSet::find_backlogged_connection() {
-  for (std::size_t count = 0; count < connections_.size(); ++count, ++next_data_index_) {
-    if (next_data_index_ >= connections_.size()) {
-      next_data_index_ = 0;
-    }
-    if (connections_[next_data_index_]->get_backlog() != 0) {
-      return connections_[next_data_index_].get();
+  for (const Priority priority : data_share_.get_order()) {
+    std::size_t& index = get_next_data_index(priority);
+    for (std::size_t count = 0; count < connections_.size(); ++count, ++index) {
+      index = index < connections_.size() ? index : 0;
+      AttachedConnection& connection = *connections_[index];
+      if (connection.get_queue().get_priority() == priority && connection.get_backlog() != 0) {
+        turn_priority_ = priority;
+        return &connection;
+      }
     }
   }
   return nullptr;

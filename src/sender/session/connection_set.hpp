@@ -47,10 +47,13 @@ class ConnectionSet final : public PacketObserver {
   std::uint64_t get_backlog() const;
   /// Returns the age of the oldest byte of the backlog, or 0.
   Duration get_unsent_age(Instant now) const;
-  /// Returns the next connection in the round robin that has a backlog, or null.
+  /// Returns the next connection that has a backlog, or null. Each priority has its round robin.
   AttachedConnection* find_backlogged_connection();
   /// Moves the round robin past that connection.
-  void finish_turn() { ++next_data_index_; }
+  void finish_turn() {
+    ++get_next_data_index(turn_priority_);
+    data_share_.count_turn(turn_priority_);
+  }
 
   /// Writes the statuses of as many connections as one packet should carry. With `starts_round`,
   /// `has_due_frames` holds until each connection has been written.
@@ -66,6 +69,9 @@ class ConnectionSet final : public PacketObserver {
 
  private:
   AttachExchange* find_attach(ConnectionId id);
+  std::size_t& get_next_data_index(Priority priority) {
+    return next_data_indexes_.at(static_cast<std::size_t>(priority));
+  }
   void queue_detach(ConnectionId id, const Error& error);
   void detach_if_unknown(ConnectionId id);
 
@@ -74,7 +80,10 @@ class ConnectionSet final : public PacketObserver {
   std::vector<AttachExchange> attaches_;
   std::vector<DetachFrame> due_detaches_;
   ConnectionId last_id_ = 0;
-  std::size_t next_data_index_ = 0;
+  std::array<std::size_t, 2> next_data_indexes_{};
+  /// Of the latest result of `find_backlogged_connection`.
+  Priority turn_priority_ = Priority::normal;
+  PriorityShare data_share_;
   std::size_t next_status_index_ = 0;
   std::size_t unreported_count_ = 0;
 };

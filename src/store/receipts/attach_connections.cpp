@@ -14,6 +14,7 @@
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
 #include "store/receipts/watch_ownerships.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 namespace {
@@ -565,8 +566,9 @@ Status load_group_connections(ReceiptTransaction& transaction,
   for (std::size_t index = 0; index < operations.size(); ++index) {
     if (std::optional<RowRange> range = make_group_range(operations[index], find_row(index))) {
       ranges.push_back(std::move(*range));
-      indexes.push_back(index);
     }
+    std::ranges::move(make_urgent_lane_ranges(operations[index]), std::back_inserter(ranges));
+    indexes.resize(ranges.size(), index);
   }
   const auto stored = list_ranges(transaction, ranges);
   if (!stored) {
@@ -574,6 +576,12 @@ Status load_group_connections(ReceiptTransaction& transaction,
   }
   for (std::size_t position = 0; position < indexes.size(); ++position) {
     const std::size_t index = indexes[position];
+    if (operations[index].request.group_name.empty()) {
+      if (!(*stored)[position].empty()) {
+        rows[index].group.names = {make_urgent_lane_name(operations[index].key.connection_name)};
+      }
+      continue;
+    }
     rows[index].group =
         find_group_connections(operations[index], find_row(index), (*stored)[position]);
     if (rows[index].group.ignores_other_outboxes) {

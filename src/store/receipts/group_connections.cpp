@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "wire/priority.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -94,6 +96,18 @@ GroupConnections find_group_connections(const AttachOperation& operation,
     }
   }
   return result;
+}
+
+std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation) {
+  const AttachRequest& request = operation.request;
+  ConnectionKey key = operation.key;
+  if (!request.is_first_attach || request.is_diagnostic || !request.group_name.empty() ||
+      get_connection_priority(key.connection_name) == Priority::high) {
+    return {};
+  }
+  key.connection_name = make_urgent_lane_name(key.connection_name);
+  // A purge of its streams leaves its tags.
+  return {make_prefix_range(make_index_prefix(key), 1), make_prefix_range(make_tag_key(key), 1)};
 }
 
 bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored) {

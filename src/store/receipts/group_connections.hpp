@@ -26,6 +26,10 @@ GroupConnections find_group_connections(const AttachOperation& operation,
                                         const ConnectionRow* stored,
                                         std::span<const StoredRow> rows);
 
+/// For the first attach of a connection outside a group, returns the ranges that have a row if the
+/// store knows its urgent lane. A restored or empty outbox may not.
+std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation);
+
 /// Returns `ConnectionRow::has_reported_behind` after the attach of `request`.
 bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored);
 
