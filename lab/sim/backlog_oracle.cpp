@@ -75,9 +75,9 @@ void BacklogOracle::check_senders() {
     const SenderStatistics statistics = host.get_core().get_statistics(host.read_clock());
     for (std::uint32_t index = 0; index < host.get_config().connections.size(); ++index) {
       // A removed member without messages is not listed.
-      const auto entry = std::ranges::find(statistics.connections,
-                                           host.get_config().connections[index].receivers[0].name,
-                                           &ConnectionStatistics::peer_name);
+      const auto entry =
+          std::ranges::find(statistics.connections, host.get_config().connections[index].get_name(),
+                            &ConnectionStatistics::peer_name);
       compare_backlogs(fmt::format("S{} for A{}", sender, index),
                        entry == statistics.connections.end() ? ConnectionStatistics() : *entry,
                        compute_backlog(sender, index));

@@ -366,7 +366,7 @@ bool FaultInjector::remove_uplink() {
 bool FaultInjector::change_addresses() {
   SenderHost& host = get_sender_host();
   if (!host.get_process().is_running() || get_aggregator() >= host.count_members() ||
-      world_.get_config().deployment.hides_standbys) {
+      world_.get_config().deployment.hides_standbys || host.get_config().lane_count != 0) {
     return false;
   }
   const Address ipv4 = make_receiver_address(receiver_, false);

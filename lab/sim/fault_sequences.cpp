@@ -16,7 +16,10 @@ void FaultInjector::schedule_step(Duration delay, Callback step) {
 
 void FaultInjector::send_small_message() {
   world_.get_senders()[sender_].send_message(
-      {.size = 100, .aggregator = get_aggregator(), .is_ordered = random_.draw_chance(0.8)});
+      {.size = 100,
+       .aggregator =
+           get_aggregator() % world_.get_config().scenario.aggregators.count_connections(),
+       .is_ordered = random_.draw_chance(0.8)});
 }
 
 void FaultInjector::restart_sender() {

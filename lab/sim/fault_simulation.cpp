@@ -4,6 +4,8 @@
 
 #include "lab/sim/backlog_oracle.hpp"
 #include "lab/sim/fault_injector.hpp"
+#include "lab/sim/lane_oracle.hpp"
+#include "lab/sim/member_list_faults.hpp"
 #include "lab/sim/random_world.hpp"
 
 namespace pullwire::sim {
@@ -29,7 +31,7 @@ PlannedMessage draw_message(SeededSource& random, const WorldConfig& config,
   const auto max_size = static_cast<std::uint32_t>(config.deployment.max_message_size);
   const auto size = static_cast<std::uint32_t>(random.draw_log_uniform(1, max_size));
   return {.size = random.draw_chance(0.1) ? random.draw_choice({0U, max_size}) : size,
-          .aggregator = random.draw_index(config.scenario.aggregators.count),
+          .aggregator = random.draw_index(config.scenario.aggregators.count_connections()),
           .is_ordered = !random.draw_chance(unordered_fraction)};
 }
 
@@ -140,6 +142,11 @@ void trace_world(World& world) {
       config.has_clone_host, config.deployment.hides_standbys, config.has_one_database,
       config.deployment.outbox_name, config.deployment.max_delivery_count.value_or(0),
       to_seconds(config.scenario.duration));
+  if (spec.lane_count != 0) {
+    environment.trace("lanes={} seeds={} slot_rate={} foreign_store={}", spec.lane_count,
+                      spec.count_seed_members(), config.slot_rate,
+                      config.foreign_store_receiver.has_value());
+  }
   for (std::size_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     for (const lab::PathSpec& path : config.scenario.gateways[gateway].paths) {
       environment.trace(
@@ -251,7 +258,11 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
           return snapshot.injector;
         });
   }
-  schedule_member_removals({seed, {kRandomStream, 3}}, world);
+  if (has_lanes(seed)) {
+    schedule_list_edits({seed, {kRandomStream, 3}}, world, result.counts);
+  } else {
+    schedule_member_removals({seed, {kRandomStream, 3}}, world);
+  }
 }
 
 }  // namespace
@@ -265,9 +276,16 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   if (!has_reverts(seed)) {
     backlog_oracle.emplace(world);
   }
+  std::optional<LaneOracle> lane_oracle;
+  if (has_lanes(seed)) {
+    lane_oracle.emplace(world);
+  }
   world.run_for(config.scenario.duration);
 
   injector.heal_world();
+  if (lane_oracle) {
+    retire_members({seed, {kRandomStream, 4}}, world);
+  }
   drain_ingress_queues(world);
   for (ObservedSender& sender : world.get_senders()) {
     sender.send_message(draw_message(random, config, 0));
@@ -279,6 +297,9 @@ FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
   ++result.counts[fmt::format("longest_stall_below_{:02}_s",
                               std::bit_ceil<std::uint64_t>(max_stall / 1s + 1))];
   world.get_environment().trace("the longest stall took {:.1f} s", to_seconds(max_stall));
+  if (lane_oracle) {
+    lane_oracle->check_convergence();
+  }
   world.close_and_check_budgets();
   count_observations(world, result.counts);
   result.violation = world.get_environment().get_violation();

@@ -220,7 +220,7 @@ void ObservedSender::handle_event(const Event& event) {
                                   event.error->message);
   }
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (host_.get_config().connections[index].receivers[0].name != event.peer_name) {
+    if (host_.get_config().connections[index].get_name() != event.peer_name) {
       continue;
     }
     oracle_.record_sender_event(get_index(), index, event, host_.is_recovering());

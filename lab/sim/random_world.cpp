@@ -1,5 +1,7 @@
 #include "lab/sim/random_world.hpp"
 
+#include "lab/sim/fault_simulation.hpp"
+
 namespace pullwire::sim {
 namespace {
 
@@ -164,7 +166,35 @@ bool has_compression(std::uint64_t seed) {
          (index >= 640 && index < 677) || (index >= 770 && index < 811);
 }
 
+/// Turns the aggregators into one group with lanes.
+void add_lanes(SeededSource random, WorldConfig& config) {
+  lab::AggregatorSpec& spec = config.scenario.aggregators;
+  spec.count = std::max(spec.count, random.draw_choice({1U, 2U, 3U, 5U}));
+  spec.standby = config.deployment.has_mutual_standbys = config.deployment.hides_standbys = false;
+  spec.group = config.has_one_database = true;
+  spec.lane_count = random.draw_choice({1U, 2U, 3U, 8U, 8U});
+  spec.seed_member_count = random.draw_between(1, std::min(spec.count, 2U));
+  config.receipt_mode = random.draw_choice(
+      {ReceiptMode::database, ReceiptMode::transaction, ReceiptMode::transaction});
+  config.slot_rate = random.draw_choice<std::uint64_t>({10, 1000, config.slot_rate});
+  // A new outbox takes the store of a seed, so a seed must have the right one.
+  if (spec.count > spec.seed_member_count && random.draw_chance(0.3)) {
+    config.foreign_store_receiver = spec.count - 1;
+  }
+  if (!config.scenario.durable) {
+    config.deployment.outbox_name = "ledger";
+  }
+}
+
 }  // namespace
+
+bool has_lanes(std::uint64_t seed) {
+  // No seed that is kept as a test without lanes is in these ranges.
+  const std::uint64_t index = seed % 1000;
+  return (seed >= kFirstLaneSeed && seed < kFirstRevertSeed) || (index >= 470 && index < 490) ||
+         (index >= 780 && index < 800) || (index >= 900 && index < 920) ||
+         (index >= 926 && index < 950);
+}
 
 Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario) {
   if (scenario.duration == kLongDuration && random.draw_chance(0.2)) {
@@ -217,6 +247,9 @@ WorldConfig draw_world_config(std::uint64_t seed) {
     if (!config.scenario.durable) {
       config.deployment.outbox_name = "ledger";
     }
+  }
+  if (has_lanes(seed)) {
+    add_lanes({seed, {kRandomStream, 1}}, config);
   }
   config.deployment.uses_tcp = random.draw_chance(0.4);
   if (config.deployment.uses_tcp) {

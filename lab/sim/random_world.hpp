@@ -7,6 +7,11 @@ namespace pullwire::sim {
 
 /// Faults are injected during `[0, scenario.duration)`. Afterwards each gateway has at least one
 /// working path, and the others may stay cut.
+/// Every seed from this one up to kFirstRevertSeed has lanes.
+inline constexpr std::uint64_t kFirstLaneSeed = 500'000'000'000;
+/// Returns whether the gateways of the world use one group with lanes.
+bool has_lanes(std::uint64_t seed);
+
 WorldConfig draw_world_config(std::uint64_t seed);
 
 /// Loads that cost too much time for every seed. Of each 1,000 seeds, ten have either.

@@ -34,7 +34,9 @@ bool has_database(const WorldConfig& config) {
 }
 
 std::vector<std::uint32_t> list_store_indexes(const WorldConfig& config) {
-  std::vector<std::uint32_t> indexes(config.scenario.aggregators.count);
+  // The oracle finds a store by the index of a receiver or of a lane.
+  const lab::AggregatorSpec& spec = config.scenario.aggregators;
+  std::vector<std::uint32_t> indexes(std::max(spec.count, spec.lane_count));
   if (!has_database(config) || !config.has_one_database) {
     std::iota(indexes.begin(), indexes.end(), 0);
   }
@@ -58,6 +60,7 @@ World::World(WorldConfig config)
     SenderHostConfig host_config =
         make_sender_config(config_.scenario, config_.deployment, gateway);
     host_config.name = make_sender_name(get_name_index(config_, gateway));
+    host_config.slot_rate = config_.slot_rate;
     host_config.has_increasing_tags = config_.has_increasing_tags;
     senders_.emplace_back(environment_, std::move(host_config), oracle_, payloads_);
     if (get_name_index(config_, gateway) == gateway) {

@@ -36,6 +36,8 @@ struct WorldConfig {
   TraceLevel trace_level = TraceLevel::none;
   /// If true, each message has its own codec or none, and some are malformed.
   bool has_compression = false;
+  /// See GroupConfig::slot_rate.
+  std::uint64_t slot_rate = GroupConfig().slot_rate;
 };
 
 /// The default is an empty disk.
@@ -66,6 +68,7 @@ class World {
   Duration finish_work(Duration timeout = Duration::max());
   /// `finish_work` does not wait for this sender.
   void excuse_sender(std::uint32_t index) { excused_senders_.insert(index); }
+  bool is_sender_excused(std::uint32_t index) const { return excused_senders_.contains(index); }
   void require_sender(std::uint32_t index) { excused_senders_.erase(index); }
   /// Closes every running sender, and requires each receiver's budget to become whole.
   void close_and_check_budgets();

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/sim/random_world.hpp"
+
 namespace pullwire::sim {
 namespace {
 
@@ -22,6 +24,11 @@ INSTANTIATE_TEST_SUITE_P(Ranges, QuickSeedsTest,
 
 INSTANTIATE_TEST_SUITE_P(Reverts, QuickSeedsTest,
                          testing::Range(kFirstRevertSeed, kFirstRevertSeed + 6 * kSeedsPerTest,
+                                        kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
+INSTANTIATE_TEST_SUITE_P(Lanes, QuickSeedsTest,
+                         testing::Range(kFirstLaneSeed, kFirstLaneSeed + 6 * kSeedsPerTest,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 

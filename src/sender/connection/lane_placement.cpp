@@ -28,10 +28,10 @@ bool LaneWidth::update_value(Instant now, std::uint64_t offered_size) {
   // A window counts in full before its end, so a heavy load needs only a part of it.
   const double rate = static_cast<double>(offered_size - window_start_size_) /
                       to_seconds(std::max(now - window_start_, kWindow));
-  while (width_ < lane_count_ && rate > static_cast<double>(width_ * kSlotRate)) {
+  while (width_ < lane_count_ && rate > static_cast<double>(width_ * slot_rate_)) {
     width_ *= 2;
   }
-  if (4 * rate >= static_cast<double>(width_ * kSlotRate)) {
+  if (4 * rate >= static_cast<double>(width_ * slot_rate_)) {
     load_time_ = now;
   } else if (width_ > 1 && now >= load_time_ + kShrinkDelay) {
     width_ /= 2;

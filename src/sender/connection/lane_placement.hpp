@@ -17,15 +17,14 @@ std::vector<std::size_t> rank_members(const std::vector<GroupMember>& members,
 /// sender needs few sessions and a heavily loaded one spreads over the members.
 class LaneWidth {
  public:
-  /// The bytes per second that one slot takes before the width doubles.
-  static constexpr std::uint64_t kSlotRate = 2'500'000;
   /// The load is measured over this time.
   static constexpr Duration kWindow = 10s;
   /// The width halves after this time below a quarter of the rate that would double it.
   static constexpr Duration kShrinkDelay = 5min;
 
-  LaneWidth(Instant now, std::uint32_t lane_count)
-      : lane_count_(lane_count), window_start_(now), load_time_(now) {}
+  /// The width doubles when the load exceeds `slot_rate` bytes per second and slot.
+  LaneWidth(Instant now, std::uint32_t lane_count, std::uint64_t slot_rate)
+      : lane_count_(lane_count), slot_rate_(slot_rate), window_start_(now), load_time_(now) {}
 
   std::uint32_t get_value() const { return width_; }
   /// `offered_size` is the sum of all messages so far. Returns whether the width has changed.
@@ -33,6 +32,7 @@ class LaneWidth {
 
  private:
   std::uint32_t lane_count_;
+  std::uint64_t slot_rate_;
   std::uint32_t width_ = 1;
   Instant window_start_;
   /// The `offered_size` at `window_start_`.

@@ -12,7 +12,7 @@ LaneSet::LaneSet(Instant now, SenderContext& context, EndpointTable& endpoints,
       config_(config),
       store_(store),
       sender_hash_(hash_name(context.sender_name)),
-      width_(now, config.lane_count),
+      width_(now, config.lane_count, config.slot_rate),
       standby_(first_lane, context.random) {
   PW_CHECK(context.resolver != nullptr);
   if (Result<MemberList> list = decode_member_list(stored_list)) {
