@@ -49,8 +49,9 @@ int report_failure(const pullwire::Error& error) {
 }  // namespace
 
 int run_aggregator(std::span<char*> arguments, ConsumerFactory open_consumer) {
-  if (arguments.size() != 6) {
-    std::cerr << "usage: " << arguments[0] << " CERTIFICATE KEY AUTHORITY ADDRESS:PORT DATABASE\n";
+  if (arguments.size() < 6) {
+    std::cerr << "usage: " << arguments[0]
+              << " CERTIFICATE KEY AUTHORITY ADDRESS:PORT DATABASE [PUBLIC_HOST:PORT]...\n";
     return EXIT_FAILURE;
   }
   const auto credentials =
@@ -64,13 +65,18 @@ int run_aggregator(std::span<char*> arguments, ConsumerFactory open_consumer) {
   sigaddset(&signals, SIGINT);
   sigaddset(&signals, SIGTERM);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  pullwire::ReceiverOptions receiver{
+      .credentials = *credentials, .listen = {arguments[4]}, .log = print_log};
+  // With public addresses it joins the member list, by which `group_gateway` finds it.
+  if (arguments.size() > 6) {
+    receiver.member = {.group_name = "ledger",
+                       .addresses = {arguments.begin() + 6, arguments.end()}};
+  }
   // The log has the events. After receipts_lost the sender waits: in `handle_event`, reconcile the
   // ledger with the event's `ranges`, then call Receiver::acknowledge_lost_receipts.
   auto consumer = open_consumer(
       arguments[5],
-      {.receiver = {.credentials = *credentials, .listen = {arguments[4]}, .log = print_log},
-       .schema = {kCreateLedger},
-       .apply = insert_batches});
+      {.receiver = std::move(receiver), .schema = {kCreateLedger}, .apply = insert_batches});
   if (!consumer) {
     return report_failure(consumer.error());
   }

@@ -2,10 +2,9 @@
 // each. After a crash, run it again with the same arguments: it continues where it stopped.
 // With an old or empty outbox, it continues after the last batch that the receiver has settled.
 #include <algorithm>
-#include <charconv>
-#include <iostream>
 #include <pullwire/pullwire.hpp>
 
+#include "gateway.hpp"
 #include "print_log.hpp"
 
 using namespace std::chrono_literals;
@@ -13,19 +12,6 @@ using namespace std::chrono_literals;
 namespace {
 
 using Clock = std::chrono::steady_clock;
-
-/// Returns 0 unless `text` is a positive integer.
-std::uint64_t parse_count(std::string_view text) {
-  std::uint64_t value = 0;
-  return std::from_chars(text.begin(), text.end(), value).ptr == text.end() ? value : 0;
-}
-
-/// Stands in for the application's data: from 2 KiB to 32 KiB, and the same after a restart.
-std::string make_batch(std::uint64_t batch_number) {
-  std::string batch = "batch " + std::to_string(batch_number);
-  batch.resize(2048 * (1 + batch_number % 16), '.');
-  return batch;
-}
 
 struct Progress {
   std::uint64_t last_batch_number = 0;
@@ -37,12 +23,9 @@ struct Progress {
 pullwire::Status poll_sender(pullwire::Sender& sender, pullwire::Duration timeout,
                              Progress& progress) {
   for (pullwire::Completion& completion : sender.poll_completions(timeout)) {
-    // Record first: an outcome that is not acknowledged comes again after a restart.
-    std::cout << completion.tag() << ' ' << to_string(completion.outcome()) << '\n' << std::flush;
-    if (!std::cout) {
-      return pullwire::Error{pullwire::ErrorCode::storage, "cannot write to standard output"};
+    if (pullwire::Status status = record_outcome(completion); !status) {
+      return status;
     }
-    completion.acknowledge();
   }
   const std::vector<pullwire::Event> events = sender.poll_events();
   for (const pullwire::Event& event : events) {
@@ -120,15 +103,6 @@ pullwire::Status run_gateway(std::span<char*> arguments) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc < 9 || argc % 2 == 0 || parse_count(argv[5]) == 0 || parse_count(argv[6]) == 0) {
-    std::cerr << "usage: " << argv[0]
-              << " CERTIFICATE KEY AUTHORITY OUTBOX_DIRECTORY BATCH_COUNT BATCHES_PER_SECOND"
-                 " NAME HOST:PORT [STANDBY_NAME HOST:PORT]...\n";
-    return EXIT_FAILURE;
-  }
-  const pullwire::Status status = run_gateway(std::span(argv, argc));
-  if (!status) {
-    std::cerr << status.error().message << '\n';
-  }
-  return status ? EXIT_SUCCESS : EXIT_FAILURE;
+  return run_gateway_program(std::span(argv, argc), "NAME HOST:PORT [STANDBY_NAME HOST:PORT]...",
+                             run_gateway);
 }

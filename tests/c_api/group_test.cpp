@@ -35,5 +35,27 @@ TEST_F(CApi, GroupSendsThroughItsMembersConnection) {
   EXPECT_EQ(pullwire_group_flush(nullptr, 0), PULLWIRE_INVALID_ARGUMENT);
 }
 
+TEST_F(CApi, GroupHasAConnectionForEachLane) {
+  open_receiver();
+  sender_options.outbox_name = "spool";
+  ASSERT_OK(pullwire_sender_open(&sender_options, &sender));
+  const char* target = address.c_str();
+  const pullwire_receiver_address seed{"node", &target, 1};
+  pullwire_group_options options{.struct_size = sizeof options,
+                                 .name = "ledger",
+                                 .members = &seed,
+                                 .member_count = 1,
+                                 .lane_count = (std::uint64_t{1} << 32U) + 3};
+  pullwire_group* group = nullptr;
+  EXPECT_EQ(pullwire_sender_connect_group(sender, &options, &group), PULLWIRE_INVALID_ARGUMENT);
+  options.lane_count = 3;
+  ASSERT_OK(pullwire_sender_connect_group(sender, &options, &group));
+  EXPECT_NE(pullwire_group_get_connection(group, 2), nullptr);
+  EXPECT_EQ(pullwire_group_get_connection(group, 3), nullptr);
+  ASSERT_OK(pullwire_group_send(group, "a", 1, nullptr, kTestTimeout, nullptr));
+  ASSERT_OK(pullwire_message_consume(receive_message()));
+  ASSERT_OK(pullwire_group_flush(group, kTestTimeout));
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -51,6 +51,21 @@ class LedgerCase(CommandCase):
         return result.stdout + result.stderr
 
 
+class GroupTest(LedgerCase):
+    def test_gateway_reaches_a_member_that_is_no_seed(self) -> None:
+        seed = list(self.receivers)
+        self.start_aggregator("standby")
+        name, address = self.receivers[2:]
+        database = ["--database=sqlite:ledger.db", "--group=ledger"]
+        self.run_command("group", "add", name, f"--address={address}", *database)
+        program = [BIN_DIRECTORY / "group_gateway", *self.list_pem_files("gw1"), "outbox"]
+        outcomes = self.run_program(*program, "20", "1000", *seed).stdout
+        self.primary.kill()
+        outcomes += self.run_program(*program, "40", "1000", *seed).stdout
+        self.write_file("gw1.out", outcomes.encode())
+        self.assertEqual(self.check_ledger(40), "1 gateways, 40 rows, 0 violations\n")
+
+
 class CheckerTest(LedgerCase):
     def test_reports_each_kind_of_violation(self) -> None:
         self.run_gateway(8)

@@ -36,6 +36,17 @@ class GroupTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
             self.assertEqual(self.consume_message(receiver), (4, False))
             self.assertEqual((await anext(sender)).outcome, pullwire.Outcome.DELIVERED)
 
+    async def test_key_selects_a_lane(self) -> None:
+        receiver = self.open_receiver()
+        async with pullwire.AsyncSender(self.open_sender(outbox_name="spool")) as sender:
+            group = sender.connect_group("ledger", self.list_members(), lane_count=8)
+            self.assertEqual(len(group.group.get_connections()), 8)
+            await group.send(b"batch", tag=4, key=7)
+            message = self.receive_message(receiver)
+            self.assertEqual(message.connection_name, f"ledger/{group.group.get_member_index(7)}")
+            message.consume()
+            self.assertEqual((await anext(sender)).outcome, pullwire.Outcome.DELIVERED)
+
     def test_unnamed_outbox_in_memory_is_refused(self) -> None:
         self.open_receiver()
         with self.assertRaisesRegex(pullwire.Error, "set the outbox name"):
