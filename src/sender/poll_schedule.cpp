@@ -10,8 +10,8 @@ void PollSchedule::add_connection() {
 }
 
 void PollSchedule::set_endpoint_count(std::size_t count) {
-  std::ranges::fill(connections_, Connection{{.deadline = Instant::min()}});
-  endpoints_.assign(count, {.deadline = Instant::min()});
+  std::ranges::fill(connections_, Connection());
+  endpoints_.assign(count, {});
   request_full_poll();
 }
 

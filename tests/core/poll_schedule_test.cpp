@@ -14,7 +14,10 @@ class PollScheduleTest : public testing::Test {
   static constexpr std::size_t kCount = 3;
 
   PollScheduleTest() {
-    schedule_.set_counts(kCount, kCount);
+    for (std::size_t index = 0; index < kCount; ++index) {
+      schedule_.add_connection();
+    }
+    schedule_.set_endpoint_count(kCount);
     run_poll();
   }
 

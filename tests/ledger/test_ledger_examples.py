@@ -54,7 +54,8 @@ class LedgerCase(CommandCase):
 class GroupTest(LedgerCase):
     def test_gateway_reaches_a_member_that_is_no_seed(self) -> None:
         seed = list(self.receivers)
-        self.start_aggregator("standby")
+        self.run_command("cert", "issue", "agg2")
+        self.start_aggregator("agg2")
         name, address = self.receivers[2:]
         database = ["--database=sqlite:ledger.db", "--group=ledger"]
         self.run_command("group", "add", name, f"--address={address}", *database)
