@@ -55,6 +55,8 @@ struct OptionalValue {
 /// Writes what RecordDecoder.java reads. An overload of `encode_fields` writes each struct.
 class RecordEncoder {
  public:
+  RecordEncoder() { bytes_.reserve(kInitialCapacity); }
+
   template <typename T>
   void write_field(FieldName name, const T& value) {
     append_bytes(name.hash);
@@ -103,6 +105,9 @@ class RecordEncoder {
   std::string take_bytes() { return std::move(bytes_); }
 
  private:
+  /// Holds a typical message or completion.
+  static constexpr std::size_t kInitialCapacity = 512;
+
   template <typename T>
   void append_bytes(T value) {
     bytes_.append(reinterpret_cast<const char*>(&value), sizeof value);

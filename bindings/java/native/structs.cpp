@@ -56,6 +56,7 @@ void encode_fields(RecordEncoder& encoder, const pullwire_event& source) {
   WRITE(error_message);
   WRITE_ARRAY(ranges, range_count);
   WRITE_ARRAY(settled_tags, settled_tags_count);
+  WRITE(priority);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_completion& source) {
@@ -68,11 +69,13 @@ void encode_fields(RecordEncoder& encoder, const pullwire_completion& source) {
   WRITE(reply_dropped);
   WRITE(cancellation);
   WRITE(connection_index);
+  WRITE(priority);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_recovered_state& source) {
   WRITE_ARRAY(pending_tags, pending_tag_count);
   WRITE_OPTIONAL(last_stored_tag);
+  WRITE_OPTIONAL(last_high_priority_tag);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_outbox_entry& source) {
@@ -102,6 +105,7 @@ void encode_fields(RecordEncoder& encoder, const pullwire_message& source) {
   WRITE(redelivered);
   WRITE(delivery_count);
   WRITE(epoch);
+  WRITE(priority);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_path_statistics& source) {
@@ -262,6 +266,7 @@ void decode_fields(Options& options, pullwire_group_options& target) {
 void decode_fields(Options& options, pullwire_send_options& target) {
   READ(unordered);
   READ(expires_at);
+  READ(priority);
   READ_ARRAY(headers, header_count);
 }
 

@@ -78,7 +78,8 @@ class AbiTest {
   void enumsHaveTheOrderOfTheHeaders() throws IOException {
     String headers = readHeaders();
     Map.of("outcome", Outcome.class, "cancellation", Cancellation.class, "event_kind",
-        EventKind.class, "limiter", Limiter.class, "compression", Compression.class)
+        EventKind.class, "limiter", Limiter.class, "compression", Compression.class,
+        "priority", Priority.class)
         .forEach((name, type) -> {
           String body = findAll("enum pullwire_" + name + " \\{(.*?)}", headers).get(0);
           assertFalse(body.contains("="));

@@ -168,6 +168,22 @@ class JdbcConsumerTest extends EndpointCase {
     assertEquals(LongStream.rangeClosed(1, 12).boxed().toList(), readLedger());
   }
 
+  /** Only the server's table and constraint fields tell this error from a violated CHECK. */
+  @Test
+  void aMissingPartitionCountsAgainstNoMessage() throws Exception {
+    AtomicInteger callCount = new AtomicInteger();
+    closeLater(buildConsumer((connection, batch) -> {
+      try (Statement statement = connection.createStatement()) {
+        if (callCount.incrementAndGet() > 3) {
+          statement.execute("CREATE TABLE part PARTITION OF parts DEFAULT");
+        }
+        statement.execute("INSERT INTO parts VALUES (1)");
+      }
+    }).schema("CREATE TABLE parts (day INT) PARTITION BY RANGE (day)").maxDeliveryCount(1).open());
+    assertEquals(Outcome.DELIVERED, deliverTags(1).get(1L).outcome());
+    assertEquals(ErrorCode.STORAGE, failures.get(1L).code());
+  }
+
   @Test
   void aBatchAndItsConnectionEndWithApply() throws Exception {
     BlockingQueue<Executable> lateCalls = new LinkedBlockingQueue<>();

@@ -172,6 +172,32 @@ class LifecycleTest extends EndpointCase {
     assertEquals(task.future().get(), completions.stream().map(Completion::id).toList());
   }
 
+  private static void limitFileSize(String limit) throws Exception {
+    assertEquals(0, new ProcessBuilder("prlimit", "--pid=" + ProcessHandle.current().pid(),
+        "--fsize=" + limit + ":").start().waitFor());
+  }
+
+  @Test
+  void anInterruptOrATimeoutEndsTheWaitForAFailedDisk() throws Exception {
+    Sender sender = closeLater(buildDurableSender().open());
+    Connection connection = connect(sender);
+    connection.send(PAYLOAD, SendOptions.ofTag(1));
+    limitFileSize("0");
+    try {
+      Task<?> task = startTask(() -> connection.send(PAYLOAD, SendOptions.ofTag(2)));
+      task.waitUntilBlocked().thread().interrupt();
+      assertInstanceOf(InterruptedException.class, task.getFailure());
+      assertFails(ErrorCode.TIMEOUT,
+          () -> connection.send(PAYLOAD, SendOptions.ofTag(3), Duration.ZERO));
+    } finally {
+      limitFileSize("unlimited");
+    }
+    connection.send(PAYLOAD, SendOptions.ofTag(4));
+    startConsuming(buildReceiver());
+    sender.flush();
+    assertEquals(List.of(1L, 4L), completions.stream().map(Completion::tag).toList());
+  }
+
   @Test
   void theHandlerGetsTheOutcomeOfACancelledFuture() throws Exception {
     Connection connection = connect(openSender());

@@ -38,12 +38,12 @@ class MessageTest extends EndpointCase {
     Message message = delivery.message();
     assertArrayEquals(PAYLOAD, message.payload());
     assertEquals(new Message(id, "gateway", "agg1", -2, message.payload(), List.of(headers), false,
-        true, 2, 1), message);
+        true, 2, 1, Priority.NORMAL), message);
 
     Completion completion = take(completions);
     assertArrayEquals(new byte[] {0, -128}, completion.reply());
     assertEquals(new Completion(id, -2, Outcome.DELIVERED, 0, "", completion.reply(), false,
-        Cancellation.NONE, 1), completion);
+        Cancellation.NONE, 1, Priority.NORMAL), completion);
   }
 
   @ParameterizedTest
@@ -150,6 +150,28 @@ class MessageTest extends EndpointCase {
       third.removeFromOutbox("agg1", id.sequence() + 1, TIMEOUT);
       assertEquals(List.of(), third.readOutbox("agg1", 0));
     }
+  }
+
+  @Test
+  void anUrgentSendOvertakesABlockedOne() throws Exception {
+    byte[] large = new byte[1 << 20];
+    Sender sender =
+        closeLater(buildDurableSender().maxMessageSize(1 << 20).outboxMaxSize(4 << 20).open());
+    Connection connection = connect(sender);
+    fillBuffer(connection, large);
+    startTask(() -> connection.send(large)).waitUntilBlocked();
+    connection.send(PAYLOAD, SendOptions.ofTag(99).withPriority(Priority.HIGH));
+
+    Receiver receiver = openReceiver();
+    waitUntil(() -> {
+      Delivery delivery = receive(receiver);
+      delivery.consume();
+      return delivery.message().priority() == Priority.HIGH;
+    });
+    waitUntil(() -> take(completions).priority() == Priority.HIGH);
+    closeAtOnce(sender);
+    assertEquals(OptionalLong.of(99),
+        connect(closeLater(buildDurableSender().open())).getRecoveredState().lastHighPriorityTag());
   }
 
   @Test

@@ -16,7 +16,8 @@ public record Completion(
     byte[] reply,
     boolean replyDropped,
     Cancellation cancellation,
-    int connectionIndex) {
+    int connectionIndex,
+    Priority priority) {
   /** The rejection code of a message above the receiver's maximum size. */
   public static final int REJECTED_TOO_LARGE = -1;
   /** The rejection code of a message that has reached the receiver's maximum delivery count. */

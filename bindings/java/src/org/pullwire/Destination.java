@@ -17,6 +17,8 @@ import java.util.function.Supplier;
  * Once the sender is closed, they throw a {@link PullwireException} with CLOSED.
  */
 public abstract class Destination {
+  private static final long HIGH_PRIORITY_INDEX = Long.MAX_VALUE;
+
   final Sender sender;
   /** The sender owns it, so it is valid during a call of the sender's handle. */
   final long pointer;
@@ -89,7 +91,7 @@ public abstract class Destination {
 
   abstract long beginFlush();
 
-  /** Returns a number that is equal for messages that compete for the same space. */
+  /** Returns a number that is equal for normal messages that compete for the same space. */
   abstract long getQueueIndex(SendOptions options);
 
   /** Returns null if the buffer is full. */
@@ -120,7 +122,8 @@ public abstract class Destination {
       throw new PullwireException(ErrorCode.WOULD_BLOCK,
           "the send buffer is full, and a callback cannot wait for the space that it must free");
     }
-    Lock queue = waitQueues.computeIfAbsent(getQueueIndex(options), key -> new ReentrantLock(true));
+    long index = options.priority() == Priority.HIGH ? HIGH_PRIORITY_INDEX : getQueueIndex(options);
+    Lock queue = waitQueues.computeIfAbsent(index, key -> new ReentrantLock(true));
     waiterCount.incrementAndGet();
     try {
       if (queue.tryLock(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {

@@ -9,6 +9,7 @@ import java.util.Optional;
  * @param peerName the connection's name at a sender, and the sender's name at a receiver
  * @param receiverName at a sender, the primary, standby or member that the event concerns
  * @param settledTags for OUTBOX_BEHIND, with the oldest stream first
+ * @param priority at a sender, the class of the messages that the event concerns
  */
 public record Event(
     EventKind kind,
@@ -17,4 +18,5 @@ public record Event(
     Optional<ErrorCode> errorCode,
     String errorMessage,
     List<StreamRange> ranges,
-    List<SettledTags> settledTags) {}
+    List<SettledTags> settledTags,
+    Priority priority) {}

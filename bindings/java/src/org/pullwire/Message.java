@@ -20,4 +20,5 @@ public record Message(
     boolean ordered,
     boolean redelivered,
     int deliveryCount,
-    long epoch) {}
+    long epoch,
+    Priority priority) {}

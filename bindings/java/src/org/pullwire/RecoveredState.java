@@ -8,5 +8,7 @@ import java.util.OptionalLong;
  *
  * @param pendingTags of the messages without an outcome, in send order
  * @param lastStoredTag the highest tag that was ever stored
+ * @param lastHighPriorityTag the same, for the messages of high priority alone
  */
-public record RecoveredState(List<Long> pendingTags, OptionalLong lastStoredTag) {}
+public record RecoveredState(
+    List<Long> pendingTags, OptionalLong lastStoredTag, OptionalLong lastHighPriorityTag) {}
