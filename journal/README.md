@@ -120,6 +120,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | Decision | State |
 | --- | --- |
 | [The C ABI and the Python package](bindings.md) | Current |
+| [The Java library](java.md) | Current |
 | [`fork`, thread limits and cancellation](fork-and-cancellation.md) | Current |
 | [Files over messages](file-transfer.md) | Current |
 | [The identity of a file](file-identity.md) | Its formula is superseded by [files-are-their-content](files-are-their-content.md) |
