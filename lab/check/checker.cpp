@@ -194,8 +194,8 @@ class Checker {
     if (send.outcome != RecordedOutcome::delivered || row.applied_count > 0) {
       return;
     }
-    const auto read =
-        merged.ledger_read_ns.find(scenario_.aggregators.group ? 0 : row.key.aggregator);
+    const auto read = merged.ledger_read_ns.find(
+        scenario_.aggregators.group ? 0 : scenario_.get_flow_connection(row.key.aggregator));
     if (metadata_.simulated ||
         (read != merged.ledger_read_ns.end() &&
          read->second >= send.confirmed_ns + metadata_.clock_uncertainty_ns)) {
@@ -232,12 +232,14 @@ class Checker {
       return static_cast<std::size_t>(std::clamp<std::int64_t>(time_ns, 0, end_ns) / kStepNs);
     };
     // The rows do not tell which member had a lane, so the members of such a group count as one.
-    const bool has_lanes = scenario_.aggregators.lane_count != 0;
+    const bool has_lanes = scenario_.aggregators.lane_count != 0 ||
+                           (scenario_.aggregators.group && scenario_.load.urgent_fraction != 0);
     const std::uint32_t sharing_count = has_lanes ? scenario_.aggregators.count : 1;
     std::vector<std::vector<std::int64_t>> changes(scenario_.aggregators.count / sharing_count);
     for (const MessageRow& row : run_.messages) {
       if (row.handed_count == 1 && row.taken_ns != kNoTime) {
-        std::vector<std::int64_t>& steps = changes[has_lanes ? 0 : row.key.aggregator];
+        std::vector<std::int64_t>& steps =
+            changes[has_lanes ? 0 : scenario_.get_flow_connection(row.key.aggregator)];
         const std::size_t taken_step = get_step(row.taken_ns);
         steps.resize(std::max(steps.size(), taken_step + 1));
         steps[std::min(get_step(row.handed_ns), taken_step)] += row.size;

@@ -42,7 +42,7 @@ class MessageIndex {
  private:
   explicit MessageIndex(const Scenario& scenario)
       : gateway_count_(scenario.gateways.size()),
-        aggregator_count_(scenario.aggregators.count_connections()),
+        aggregator_count_(scenario.count_flows()),
         offsets_(gateway_count_ * aggregator_count_ + 1) {}
 
   bool has_connection(MessageKey key) const {

@@ -10,9 +10,9 @@ Result<std::unique_ptr<AggregatorApplication>> AggregatorApplication::open(
     const RunContext& context, std::uint32_t aggregator) {
   auto application = std::make_unique<AggregatorApplication>(context, aggregator);
   const Scenario& scenario = context.get_scenario();
-  for (std::uint32_t index = 0; index < scenario.aggregators.count_connections(); ++index) {
+  for (std::uint32_t index = 0; index < scenario.count_flows(); ++index) {
     Ledger& ledger = application->ledgers_.emplace_back();
-    if (index != aggregator && !scenario.aggregators.group) {
+    if (scenario.get_flow_connection(index) != aggregator && !scenario.aggregators.group) {
       continue;
     }
     for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {

@@ -185,8 +185,7 @@ Status run_gateway_application(const RunContext& context, std::uint32_t gateway,
                                const std::stop_token& stop) {
   totals.gateway = gateway;
   std::vector<MessageFlow> flows;
-  for (std::uint32_t index = 0; index < context.get_scenario().aggregators.count_connections();
-       ++index) {
+  for (std::uint32_t index = 0; index < context.get_scenario().count_flows(); ++index) {
     auto flow = MessageFlow::open(context, gateway, index, totals);
     if (!flow) {
       return flow.error();

@@ -62,6 +62,10 @@ Status run_gateway(const RunContext& context, const GatewayLaunch& launch, std::
                              launch.emulated};
   endpoints.uplinks.resize(std::clamp<std::size_t>(
       endpoints.uplinks.size(), 1, context.get_scenario().gateways[gateway].paths.size()));
+  if (launch.common.transport != Transport::pullwire &&
+      context.get_scenario().load.urgent_fraction != 0) {
+    return Error{ErrorCode::invalid_argument, "load.urgent_fraction needs the pullwire transport"};
+  }
   const auto transport = launch.common.transport == Transport::pullwire
                              ? open_pullwire_gateway(context, endpoints)
                              : open_tcp_gateway(context, endpoints);

@@ -8,7 +8,8 @@
 
 namespace pullwire::lab {
 
-/// The workload is drawn per connection, so each message gets a key of its connection.
+/// The workload is drawn per connection, so each message gets a key of its connection. The
+/// keys of urgent messages follow all others.
 class GroupKeys {
  public:
   static constexpr std::uint32_t kKeyCount = 1024;
@@ -17,6 +18,9 @@ class GroupKeys {
   GroupKeys(std::uint32_t gateway, const AggregatorSpec& spec);
 
   std::uint32_t get_key(std::uint32_t aggregator, std::uint32_t index) const {
+    if (aggregator >= keys_by_member_.size()) {
+      return kKeyCount + index % kKeyCount;
+    }
     const std::vector<std::uint32_t>& keys = keys_by_member_[aggregator];
     return keys[index % keys.size()];
   }

@@ -4,7 +4,9 @@
 
 #include <charconv>
 
+#include "lab/scenario/scenario.hpp"
 #include "sender/connection/group_routing.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire::lab {
 namespace {
@@ -40,6 +42,13 @@ std::optional<std::uint32_t> parse_gateway_name(std::string_view name) {
 
 std::optional<std::uint32_t> parse_aggregator_name(std::string_view name) {
   return parse_index(name.starts_with("aggregator-") ? "aggregator-" : "aggregators/", name);
+}
+
+std::optional<std::uint32_t> parse_flow_name(const Scenario& scenario, std::string_view name) {
+  const Priority priority = get_connection_priority(name);
+  name.remove_suffix(priority == Priority::high ? kUrgentLaneSuffix.size() : 0);
+  const std::optional<std::uint32_t> index = name == kGroupName ? 0 : parse_aggregator_name(name);
+  return index ? std::optional(scenario.get_flow(*index, priority)) : std::nullopt;
 }
 
 }  // namespace pullwire::lab

@@ -7,6 +7,8 @@
 
 namespace pullwire::lab {
 
+struct Scenario;
+
 /// A group needs a name for an outbox in memory.
 inline constexpr const char* kGroupOutboxName = "lab";
 /// `GroupOptions::name`, and the name of the member list.
@@ -19,5 +21,7 @@ std::string get_connection_name(std::uint32_t index, bool is_lane);
 /// The inverses of `get_gateway_name` and `get_connection_name`.
 std::optional<std::uint32_t> parse_gateway_name(std::string_view name);
 std::optional<std::uint32_t> parse_aggregator_name(std::string_view name);
+/// Returns the flow of a `Message::connection_name`. See `Scenario::count_flows`.
+std::optional<std::uint32_t> parse_flow_name(const Scenario& scenario, std::string_view name);
 
 }  // namespace pullwire::lab

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "lab/load/flow_tags.hpp"
 #include "lab/load/identities.hpp"
 #include "lab/load/pullwire_transport.hpp"
 #include "pullwire/receiver.hpp"
@@ -34,9 +35,10 @@ class PullwireAggregator final : public AggregatorTransport {
       auto batch = receiver_.receive_batch(application_.get_wait_timeout(queue_), kMaxBatchSize);
       const Duration handed = context.get_time();
       for (Message& message : batch) {
-        const auto hand_over =
-            application_.record_hand_over(handed, parse_gateway_name(message.sender_name()),
-                                          message.tag(), message.payload(), message.redelivered());
+        const auto hand_over = application_.record_hand_over(
+            handed, parse_gateway_name(message.sender_name()), get_message_index(message.tag()),
+            message.payload(), message.redelivered(),
+            parse_flow_name(context.get_scenario(), message.connection_name()));
         if (hand_over) {
           queue_.push_message({std::move(message), *hand_over}, hand_over->key, handed);
         } else {

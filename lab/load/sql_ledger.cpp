@@ -81,7 +81,8 @@ Status record_ledger_rows(const RunContext& context, std::uint32_t aggregator) {
   const RowCallback record_row = [&](const std::array<std::uint32_t, 4>& row) {
     const MessageKey key{row[0], row[1], row[2]};
     // Aggregators that are no group may still share a PostgreSQL table.
-    if (spec.group || key.aggregator == aggregator || key.aggregator >= spec.count) {
+    if (spec.group || context.get_scenario().get_flow_connection(key.aggregator) == aggregator ||
+        key.aggregator >= context.get_scenario().count_flows()) {
       counts.push_back({ledger, key, read_ns, static_cast<std::uint16_t>(row[3])});
     }
   };

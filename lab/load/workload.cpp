@@ -53,10 +53,10 @@ Workload::Workload(const Scenario& scenario) : scenario_(scenario) {
 std::vector<ScheduledMessage> Workload::generate_messages(std::uint32_t gateway,
                                                           std::uint32_t aggregator) const {
   SeededRandom random(scenario_.seed, {kWorkloadKey, gateway, aggregator});
-  const std::uint32_t poisson_bound = get_poisson_bound(gateway);
+  const std::uint32_t poisson_bound = get_poisson_bound(gateway, aggregator);
   std::vector<ScheduledMessage> messages;
   for (const LoadPeriod& period : periods_) {
-    const double rate = period.messages_per_second * get_share(gateway);
+    const double rate = period.messages_per_second * get_flow_share(gateway, aggregator);
     double seconds = to_seconds(period.begin);
     while (messages.size() < poisson_bound) {
       seconds -= std::log1p(-random.draw_fraction()) / rate;
@@ -74,7 +74,7 @@ std::vector<ScheduledMessage> Workload::generate_messages(std::uint32_t gateway,
 }
 
 std::uint32_t Workload::get_count_bound(std::uint32_t gateway, std::uint32_t aggregator) const {
-  std::uint32_t bound = get_poisson_bound(gateway);
+  std::uint32_t bound = get_poisson_bound(gateway, aggregator);
   for (const Event* burst : find_bursts(gateway, aggregator)) {
     bound += burst->burst_count;
   }
@@ -99,12 +99,20 @@ double Workload::get_share(std::uint32_t gateway) const {
          (static_cast<double>(spec.count) / spec.count_connections());
 }
 
-std::uint32_t Workload::get_poisson_bound(std::uint32_t gateway) const {
+double Workload::get_flow_share(std::uint32_t gateway, std::uint32_t flow) const {
+  const double fraction = scenario_.load.urgent_fraction;
+  const AggregatorSpec& spec = scenario_.aggregators;
+  return get_share(gateway) * (scenario_.is_urgent_flow(flow)
+                                   ? fraction * (spec.group ? spec.count_connections() : 1)
+                                   : 1 - fraction);
+}
+
+std::uint32_t Workload::get_poisson_bound(std::uint32_t gateway, std::uint32_t flow) const {
   double mean = 0;
   for (const LoadPeriod& period : periods_) {
     mean += period.messages_per_second * to_seconds(period.end - period.begin);
   }
-  mean *= get_share(gateway);
+  mean *= get_flow_share(gateway, flow);
   // A Poisson count exceeds this with a probability below 1e-15.
   return static_cast<std::uint32_t>(mean + 8 * std::sqrt(mean) + 24);
 }
@@ -114,7 +122,8 @@ std::vector<const Event*> Workload::find_bursts(std::uint32_t gateway,
   std::vector<const Event*> bursts;
   for (const Event& event : scenario_.events) {
     if (event.kind == EventKind::burst && event.at < scenario_.duration &&
-        event.selects_gateway(gateway) && event.selects_aggregator(aggregator)) {
+        event.selects_gateway(gateway) && !scenario_.is_urgent_flow(aggregator) &&
+        event.selects_aggregator(aggregator)) {
       bursts.push_back(&event);
     }
   }

@@ -28,7 +28,7 @@ class Workload {
   std::uint32_t get_count_bound(std::uint32_t gateway, std::uint32_t aggregator) const;
   /// Returns an upper bound on the size of every message.
   std::uint32_t get_max_size() const;
-  /// Returns the fraction of the Poisson load that `gateway` sends.
+  /// Returns the fraction of the Poisson load that `gateway` sends on each of its connections.
   double get_share(std::uint32_t gateway) const;
 
  private:
@@ -39,7 +39,8 @@ class Workload {
     double messages_per_second;
   };
 
-  std::uint32_t get_poisson_bound(std::uint32_t gateway) const;
+  std::uint32_t get_poisson_bound(std::uint32_t gateway, std::uint32_t flow) const;
+  double get_flow_share(std::uint32_t gateway, std::uint32_t flow) const;
   std::vector<const Event*> find_bursts(std::uint32_t gateway, std::uint32_t aggregator) const;
 
   const Scenario& scenario_;

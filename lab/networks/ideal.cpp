@@ -56,8 +56,9 @@ std::vector<std::int64_t> compute_ideal_latencies(const lab::Scenario& scenario,
   std::vector<lab::IdealTransfer> transfers = schedule_ideal_transfers(scenario, messages);
   for (std::size_t index = 0; index < messages.size(); ++index) {
     lab::IdealTransfer& transfer = transfers[index];
-    transfer.first_arrival = skip_events(scenario, lab::EventKind::pause_aggregator,
-                                         messages[index].key.aggregator, transfer.first_arrival);
+    transfer.first_arrival = skip_events(
+        scenario, lab::EventKind::pause_aggregator,
+        scenario.get_flow_connection(messages[index].key.aggregator), transfer.first_arrival);
   }
   std::vector<std::size_t> arrival_order(messages.size());
   std::iota(arrival_order.begin(), arrival_order.end(), 0);
@@ -82,7 +83,8 @@ std::vector<std::int64_t> compute_ideal_latencies(const lab::Scenario& scenario,
   for (const lab::MessageRow& row : messages) {
     const lab::IdealTransfer& transfer = transfers[latencies.size()];
     const bool has_predecessor = scenario.load.ordered && row.key.index != 0;
-    taken_time = skip_events(scenario, lab::EventKind::stall_consumer, row.key.aggregator,
+    taken_time = skip_events(scenario, lab::EventKind::stall_consumer,
+                             scenario.get_flow_connection(row.key.aggregator),
                              std::max(transfer.last_arrival, has_predecessor ? taken_time : 0));
     latencies.push_back(get_latency_ns(row, taken_time + transfer.return_delay));
   }

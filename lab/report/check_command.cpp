@@ -56,8 +56,7 @@ std::set<std::uint32_t> find_incomplete_gateways(const Scenario& scenario, const
   const Workload workload(scenario);
   std::set<std::uint32_t> gateways;
   for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
-    for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count_connections();
-         ++aggregator) {
+    for (std::uint32_t aggregator = 0; aggregator < scenario.count_flows(); ++aggregator) {
       if (recorded_counts[{gateway, aggregator}] !=
           workload.generate_messages(gateway, aggregator).size()) {
         gateways.insert(gateway);

@@ -11,9 +11,10 @@ void write_messages_csv(std::ostream& output, const Scenario& scenario,
                         std::span<const MessageRow> messages) {
   constexpr std::size_t kFlushSize = 1U << 20U;
   constexpr std::size_t kMaxRowSize = 256;
+  const bool has_urgent_column = scenario.load.urgent_fraction != 0;
   output << "gateway,aggregator,index,size,due_ns,handed_ns,taken_ns,confirmed_ns,outcome,"
             "handed_count,redelivered_count,applied_count,payload_ok"
-         << (scenario.aggregators.group ? ",key\n" : "\n");
+         << (scenario.aggregators.group ? ",key" : "") << (has_urgent_column ? ",urgent\n" : "\n");
   std::vector<GroupKeys> keys;
   for (std::uint32_t gateway = 0; scenario.aggregators.group && gateway < scenario.gateways.size();
        ++gateway) {
@@ -36,6 +37,9 @@ void write_messages_csv(std::ostream& output, const Scenario& scenario,
     if (!keys.empty()) {
       end = fmt::format_to(end, FMT_COMPILE(",{}"),
                            keys[row.key.gateway].get_key(row.key.aggregator, row.key.index));
+    }
+    if (has_urgent_column) {
+      end = fmt::format_to(end, FMT_COMPILE(",{:d}"), scenario.is_urgent_flow(row.key.aggregator));
     }
     *end++ = '\n';
     if (std::cmp_greater_equal(end - buffer.data(), kFlushSize)) {

@@ -88,9 +88,11 @@ Json summarize_outage(const SummaryInput& input, const Event& event, Duration or
       input, to_string(event.kind), event.at, origin, [&](const MessageRow& row) {
         const GatewaySpec& gateway = input.scenario.gateways[row.key.gateway];
         return row.confirmed_ns >= (event.at + get_in_flight_bound(gateway)).count() &&
-               (is_aggregator_event ? input.scenario.aggregators.lane_count != 0 ||
-                                          event.selects_aggregator(row.key.aggregator)
-                                    : event.selects_gateway(row.key.gateway));
+               (is_aggregator_event
+                    ? input.scenario.aggregators.lane_count != 0 ||
+                          event.selects_aggregator(
+                              input.scenario.get_flow_connection(row.key.aggregator))
+                    : event.selects_gateway(row.key.gateway));
       });
 }
 

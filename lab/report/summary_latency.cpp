@@ -91,8 +91,14 @@ Json summarize_groups(const SummaryInput& input) {
 }
 
 Json summarize_aggregators(const SummaryInput& input) {
-  return summarize_classes(input, "aggregator", input.scenario.aggregators.count_connections(),
+  return summarize_classes(input, "aggregator", input.scenario.count_flows(),
                            [](const MessageRow& row) { return row.key.aggregator; });
+}
+
+Json summarize_priorities(const SummaryInput& input) {
+  return summarize_classes(input, "urgent", 2, [&](const MessageRow& row) {
+    return input.scenario.is_urgent_flow(row.key.aggregator) ? 1U : 0U;
+  });
 }
 
 /// Returns the gateway with the highest p99.
@@ -173,16 +179,17 @@ Json summarize_latency(const SummaryInput& input) {
   auto size_bands = start(summarize_size_bands);
   auto groups = start(summarize_groups);
   auto aggregators = start(summarize_aggregators);
+  auto priorities = start(summarize_priorities);
   auto worst_gateway = start(summarize_worst_gateway);
   auto seconds = start(summarize_seconds);
   LatencySet all(input.scenario);
   for (const MessageRow& row : input.run.messages) {
     all.add_message(row, row.get_latency_ns());
   }
-  return {{"latency_ms", all.summarize()},      {"floor_ms", floor.get()},
-          {"by_size_band", size_bands.get()},   {"by_group", groups.get()},
-          {"by_aggregator", aggregators.get()}, {"worst_gateway", worst_gateway.get()},
-          {"by_second", seconds.get()}};
+  return {{"latency_ms", all.summarize()},        {"floor_ms", floor.get()},
+          {"by_size_band", size_bands.get()},     {"by_group", groups.get()},
+          {"by_aggregator", aggregators.get()},   {"by_priority", priorities.get()},
+          {"worst_gateway", worst_gateway.get()}, {"by_second", seconds.get()}};
 }
 
 }  // namespace pullwire::lab

@@ -4,13 +4,16 @@
 
 #include <limits>
 
+#include "lab/load/flow_tags.hpp"
+#include "lab/load/names.hpp"
 #include "lab/load/workload.hpp"
 #include "lab/sim/host_configs.hpp"
+#include "sender/connection/connection_group.hpp"
 
 namespace pullwire::sim {
 
 Ledger::Ledger(const lab::Scenario& scenario)
-    : aggregator_count_(scenario.aggregators.count_connections()),
+    : aggregator_count_(scenario.count_flows()),
       payloads_(lab::Workload(scenario).get_max_size(), scenario.load.payload),
       offsets_{0} {
   const lab::Workload workload(scenario);
@@ -60,26 +63,33 @@ void Ledger::restore_applied_counts(std::span<const std::uint16_t> counts) {
 Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, SenderHostConfig config,
                  Ledger& ledger)
     : environment_(environment),
-      notice_(scenario.load.notice),
-      is_ordered_(scenario.load.ordered),
-      compression_(scenario.load.compression),
+      scenario_(scenario),
       payloads_(ledger.get_payloads()),
       host_(environment, std::move(config), *this),
       thread_(host_.get_process(), {}, [this] { return submit_due_messages(); }),
       empty_meter_(scenario, PayloadSource::kSeed),
       totals_{.gateway = host_.get_config().gateway} {
-  for (std::uint32_t aggregator = 0; aggregator < scenario.aggregators.count_connections();
-       ++aggregator) {
+  for (std::uint32_t aggregator = 0; aggregator < scenario.count_flows(); ++aggregator) {
     connections_.push_back({.sends = ledger.get_sends(totals_.gateway, aggregator)});
   }
 }
 
+std::uint32_t Gateway::find_base_index(std::uint32_t flow) const {
+  const lab::AggregatorSpec& spec = scenario_.aggregators;
+  const SenderCore& core = host_.get_core();
+  if (scenario_.is_urgent_flow(flow) && spec.group && spec.lane_count == 0) {
+    return static_cast<std::uint32_t>(core.get_group(0).find_member(0));
+  }
+  return find_queue_index(core, scenario_.get_flow_connection(flow));
+}
+
 bool Gateway::is_finished() const {
-  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    const Connection& connection = connections_[index];
+  for (const Connection& connection : connections_) {
     if (connection.next_index < connection.sends.size() || !host_.get_process().is_alive()) {
       return false;
     }
+  }
+  for (std::uint32_t index = 0; index < host_.get_core().count_connections(); ++index) {
     const SendProgress progress = host_.get_core().get_progress(index);
     if (progress.completed_sequence < progress.next_sequence) {
       return false;
@@ -98,7 +108,8 @@ void Gateway::handle_start() {
   unconfirmed_bytes_.assign(connections_.size(), empty_meter_);
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     Connection& connection = connections_[index];
-    const RecoveredState recovered = host_.get_core().get_recovered_state(index);
+    const RecoveredState recovered = lab::select_flow_state(
+        scenario_, index, host_.get_core().get_recovered_state(find_base_index(index)));
     // What the outbox did not store was never transmitted, so it is safe to resubmit.
     connection.next_index =
         std::max(connection.first_recoverable_index,
@@ -113,11 +124,12 @@ void Gateway::handle_start() {
 }
 
 void Gateway::handle_completion(const Completion::Data& completion) {
-  lab::SendRecord& record = connections_[completion.connection_index].sends[completion.tag];
+  const std::uint32_t flow = scenario_.get_flow(completion.connection_index, completion.priority);
+  lab::SendRecord& record = connections_[flow].sends[lab::get_message_index(completion.tag)];
   record.record_outcome(environment_.get_elapsed().count(),
                         lab::to_recorded_outcome(completion.outcome));
-  unconfirmed_bytes_[completion.connection_index].remove_message(record);
-  host_.access_core().acknowledge_outcome(host_.read_clock(), completion.connection_index,
+  unconfirmed_bytes_[flow].remove_message(record);
+  host_.access_core().acknowledge_outcome(host_.read_clock(), completion.queue_index,
                                           completion.id.sequence);
 }
 
@@ -152,12 +164,16 @@ Duration Gateway::submit_to_connection(std::uint32_t index) {
       return Duration(record.due_ns);
     }
     SharedPayload payload = payloads_.get_payload(record.key, record.size);
-    payload =
-        environment_.get_codec().compress_payload(compression_, payload.bytes).value_or(payload);
+    payload = environment_.get_codec()
+                  .compress_payload(scenario_.load.compression, payload.bytes)
+                  .value_or(payload);
     const auto saved_size = static_cast<std::uint32_t>(record.size - payload.bytes.size());
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), index, std::move(payload),
-        {.tag = record.key.index, .ordered = is_ordered_}, saved_size);
+        host_.read_clock(), find_base_index(index), std::move(payload),
+        {.tag = lab::make_tag(scenario_, index, record.key.index),
+         .ordered = scenario_.load.ordered,
+         .priority = lab::get_flow_priority(scenario_, index)},
+        saved_size);
     if (!id) {
       if (id.error().code != ErrorCode::would_block) {
         environment_.report_violation("submit_message failed: " + id.error().message);
@@ -176,15 +192,17 @@ Duration Gateway::submit_to_connection(std::uint32_t index) {
 Duration Gateway::announce_messages(std::uint32_t index) {
   Connection& connection = connections_[index];
   const Duration now = environment_.get_elapsed();
-  for (; notice_ > 0s && connection.next_notice_index < connection.sends.size();
+  const Duration notice = scenario_.load.notice;
+  for (; notice > 0s && connection.next_notice_index < connection.sends.size();
        ++connection.next_notice_index) {
     const lab::SendRecord& record = connection.sends[connection.next_notice_index];
     const Duration delay = Duration(record.due_ns) - now;
-    if (delay > notice_) {
-      return Duration(record.due_ns) - notice_;
+    if (delay > notice) {
+      return Duration(record.due_ns) - notice;
     }
     if (delay > 0s) {
-      host_.access_core().announce_message(host_.read_clock(), index, record.size, delay);
+      host_.access_core().announce_message(host_.read_clock(), find_base_index(index), record.size,
+                                           delay);
     }
   }
   return Duration::max();
@@ -193,6 +211,7 @@ Duration Gateway::announce_messages(std::uint32_t index) {
 Aggregator::Aggregator(Environment& environment, const lab::Scenario& scenario,
                        ReceiverHostConfig config, Ledger& ledger, ApplicationStore* store)
     : environment_(environment),
+      scenario_(scenario),
       ledger_(ledger),
       store_(store),
       model_(scenario, config.index % scenario.aggregators.count),
@@ -228,7 +247,7 @@ void Aggregator::handle_event(const Event& event) {
 
 lab::MessageKey Aggregator::get_key(const Delivery& delivery) const {
   return {parse_sender_index(delivery.source->key.sender_name),
-          parse_aggregator_index(delivery.source->key.connection_name),
+          lab::parse_flow_name(scenario_, delivery.source->key.connection_name).value_or(0),
           static_cast<std::uint32_t>(delivery.tag)};
 }
 
@@ -236,7 +255,7 @@ void Aggregator::record_hand_over(std::unique_ptr<Delivery> delivery) {
   const Duration now = environment_.get_elapsed();
   const lab::MessageKey key = get_key(*delivery);
   const std::span<lab::SendRecord> sends = ledger_.get_sends(key.gateway, key.aggregator);
-  if (delivery->tag >= sends.size()) {
+  if (lab::get_message_index(delivery->tag) >= sends.size()) {
     environment_.report_violation(
         fmt::format("{} never sent tag {}", delivery->source->key.sender_name, delivery->tag));
     return;

@@ -63,18 +63,19 @@ class Gateway final : public SenderApplication {
     bool is_blocked = false;
   };
 
+  /// Returns the connection whose state and completions include those of `flow`.
+  std::uint32_t find_base_index(std::uint32_t flow) const;
   Instant submit_due_messages();
   /// Returns when the next message is due, as a time since t=0.
   Duration submit_to_connection(std::uint32_t index);
   Duration announce_messages(std::uint32_t index);
 
   Environment& environment_;
-  Duration notice_;
-  bool is_ordered_;
-  Compression compression_;
+  const lab::Scenario& scenario_;
   const PayloadSource& payloads_;
   SenderHost host_;
   Thread thread_;
+  /// By flow.
   std::vector<Connection> connections_;
   /// Of each connection, in the current process.
   std::vector<lab::SendBufferMeter> unconfirmed_bytes_;
@@ -106,6 +107,7 @@ class Aggregator final : public ReceiverApplication {
   void take_message(std::unique_ptr<Delivery> delivery);
 
   Environment& environment_;
+  const lab::Scenario& scenario_;
   Ledger& ledger_;
   ApplicationStore* store_;
   lab::ConsumerModel model_;
