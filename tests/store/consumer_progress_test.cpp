@@ -189,12 +189,19 @@ TEST_F(ConsumerProgress, ASingleMessageDoesNotWaitForABatchOfEachBacklog) {
 TEST_F(ConsumerProgress, TheBacklogOfABlockedWorkerDoesNotStopTheOthers) {
   queue_batch({.receiver = {.memory_budget = 64_MiB}, .apply = insert_messages, .worker_count = 8},
               {1});
-  // The receiver must have noticed the lag, so that it admits a sixteenth of its budget.
+  const auto send_backlog = [&](std::uint64_t first_tag, std::uint64_t end_tag,
+                                std::uint64_t held_bytes) {
+    for (std::uint64_t tag = first_tag; tag < end_tag; ++tag) {
+      send_message(connection_, tag, 60'000);
+    }
+    wait_until(
+        [&] { return consumer_->get_receiver().get_statistics().unconsumed_bytes >= held_bytes; });
+  };
+  // The receiver admits a sixteenth of its budget for a lagging application. It notices the lag at
+  // its first update after half of that is queued, and admits without that limit until then.
+  send_backlog(2, 52, 50 * 60'000);
   std::this_thread::sleep_for(500ms);
-  for (std::uint64_t tag = 2; tag < 200; ++tag) {
-    send_message(connection_, tag, 60'000);
-  }
-  wait_until([&] { return consumer_->get_receiver().get_statistics().unconsumed_bytes >= 4_MiB; });
+  send_backlog(52, 200, 4_MiB);
   // Some of these have another worker.
   std::vector<Sender> senders;
   for (int index = 0; index < 4; ++index) {
