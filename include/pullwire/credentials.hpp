@@ -14,6 +14,7 @@ class TlsContext;
 
 struct CredentialFiles {
   std::filesystem::path certificate;  ///< The leaf certificate, then any intermediates.
+  /// A file, or the URI of a key in an HSM or a TPM, such as `pkcs11:token=gateway;object=key`.
   std::filesystem::path private_key;
   std::filesystem::path authority;        ///< The CA certificates that peers must chain to.
   std::filesystem::path revocation_list;  ///< Optional.
@@ -37,8 +38,10 @@ class PULLWIRE_API Credentials {
   /// Holds no identity; `Sender::open` and `Receiver::open` refuse it.
   Credentials() = default;
 
-  static Result<Credentials> load_files(const CredentialFiles& files);
-  static Result<Credentials> parse_pem(const CredentialPem& pem);
+  /// `passphrase` decrypts the private key, or is the PIN of its token.
+  static Result<Credentials> load_files(const CredentialFiles& files,
+                                        std::string_view passphrase = {});
+  static Result<Credentials> parse_pem(const CredentialPem& pem, std::string_view passphrase = {});
 
   /// The name that peers see.
   std::string name() const;
@@ -46,8 +49,8 @@ class PULLWIRE_API Credentials {
   const std::shared_ptr<const TlsContext>& context() const { return context_; }
 
  private:
-  static Result<Credentials> parse_sources(const CredentialPem& pem,
-                                           const CredentialFiles& sources);
+  static Result<Credentials> parse_sources(const CredentialPem& pem, const CredentialFiles& sources,
+                                           std::string_view passphrase);
 
   std::shared_ptr<const TlsContext> context_;
 };

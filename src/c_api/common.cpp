@@ -194,11 +194,19 @@ void pullwire_format_id(const pullwire_id* id, char* text) {
 pullwire_status pullwire_credentials_load_files(const char* certificate, const char* private_key,
                                                 const char* authority, const char* revocation_list,
                                                 pullwire_credentials** credentials) {
+  return pullwire_credentials_load_files_with_passphrase(certificate, private_key, authority,
+                                                         revocation_list, nullptr, credentials);
+}
+
+pullwire_status pullwire_credentials_load_files_with_passphrase(
+    const char* certificate, const char* private_key, const char* authority,
+    const char* revocation_list, const char* passphrase, pullwire_credentials** credentials) {
   return call_guarded([&] {
     return export_credentials(
         Credentials::load_files(
             {read_string(certificate, "certificate"), read_string(private_key, "private_key"),
-             read_string(authority, "authority"), read_optional_string(revocation_list)}),
+             read_string(authority, "authority"), read_optional_string(revocation_list)},
+            read_optional_string(passphrase)),
         credentials);
   });
 }
@@ -206,11 +214,19 @@ pullwire_status pullwire_credentials_load_files(const char* certificate, const c
 pullwire_status pullwire_credentials_parse_pem(const char* certificate, const char* private_key,
                                                const char* authority, const char* revocation_list,
                                                pullwire_credentials** credentials) {
+  return pullwire_credentials_parse_pem_with_passphrase(certificate, private_key, authority,
+                                                        revocation_list, nullptr, credentials);
+}
+
+pullwire_status pullwire_credentials_parse_pem_with_passphrase(
+    const char* certificate, const char* private_key, const char* authority,
+    const char* revocation_list, const char* passphrase, pullwire_credentials** credentials) {
   return call_guarded([&] {
     return export_credentials(
         Credentials::parse_pem(
             {read_string(certificate, "certificate"), read_string(private_key, "private_key"),
-             read_string(authority, "authority"), read_optional_string(revocation_list)}),
+             read_string(authority, "authority"), read_optional_string(revocation_list)},
+            read_optional_string(passphrase)),
         credentials);
   });
 }

@@ -10,6 +10,7 @@
 
 #include "base/standard_descriptors.hpp"
 #include "base/unique_descriptor.hpp"
+#include "crypto/private_key.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -86,6 +87,9 @@ Status open_files(const CredentialFiles& files, OpenFiles& descriptors) {
   descriptors = {};
   for (std::size_t index = 0; index < kFields.size(); ++index) {
     const CredentialField& field = kFields[index];
+    if (field.path == &CredentialFiles::private_key && is_key_uri(files.private_key)) {
+      continue;
+    }
     if (!(files.*field.path).empty()) {
       descriptors[index] = snapshot.open_file(files.*field.path);
       if (!descriptors[index]) {
@@ -122,8 +126,11 @@ Result<CredentialPem> read_credential_files(const CredentialFiles& files) {
     status = open_files(files, descriptors);
   }
   CredentialPem pem;
-  for (std::size_t index = 0; index < kFields.size() && descriptors[index]; ++index) {
+  for (std::size_t index = 0; index < kFields.size(); ++index) {
     const CredentialField& field = kFields[index];
+    if (!descriptors[index]) {
+      continue;
+    }
     if (const Status result = read_file(files, field, descriptors[index], pem.*field.text);
         !result) {
       return result.error();

@@ -5,19 +5,23 @@
 
 namespace pullwire {
 
-Result<Credentials> Credentials::load_files(const CredentialFiles& files) {
+Result<Credentials> Credentials::load_files(const CredentialFiles& files,
+                                            std::string_view passphrase) {
   const auto pem = read_credential_files(files);
-  return pem ? parse_sources(*pem, files) : pem.error();
+  return pem ? parse_sources(*pem, files, passphrase) : pem.error();
 }
 
-Result<Credentials> Credentials::parse_pem(const CredentialPem& pem) {
-  return parse_sources(pem, {"certificate", "private_key", "authority",
-                             pem.revocation_list.empty() ? "" : "revocation_list"});
+Result<Credentials> Credentials::parse_pem(const CredentialPem& pem, std::string_view passphrase) {
+  return parse_sources(pem,
+                       {"certificate", "private_key", "authority",
+                        pem.revocation_list.empty() ? "" : "revocation_list"},
+                       passphrase);
 }
 
 Result<Credentials> Credentials::parse_sources(const CredentialPem& pem,
-                                               const CredentialFiles& sources) {
-  auto context = TlsContext::create_context(pem, sources);
+                                               const CredentialFiles& sources,
+                                               std::string_view passphrase) {
+  auto context = TlsContext::create_context(pem, sources, passphrase);
   if (!context) {
     return context.error();
   }

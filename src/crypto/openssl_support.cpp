@@ -50,11 +50,6 @@ Error make_absent_error(std::string_view pem, std::string_view source, std::stri
                                     is_binary ? "; convert DER or UTF-16 to ASCII PEM" : ""));
 }
 
-// The default callback would prompt on the terminal.
-int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* /*context*/) {
-  return -1;
-}
-
 template <typename T>
 Result<std::vector<OpenSslPointer<T>>> parse_objects(std::string_view pem, std::string_view source,
                                                      std::string_view type,
@@ -62,7 +57,7 @@ Result<std::vector<OpenSslPointer<T>>> parse_objects(std::string_view pem, std::
                                                                        void*)) {
   const auto stream = open_pem(pem);
   std::vector<OpenSslPointer<T>> objects;
-  while (T* object = read_object(stream.get(), nullptr, refuse_passphrase, nullptr)) {
+  while (T* object = read_object(stream.get(), nullptr, copy_passphrase, nullptr)) {
     objects.emplace_back(object);
   }
   if (ERR_GET_REASON(ERR_peek_last_error()) != PEM_R_NO_START_LINE) {
@@ -114,14 +109,25 @@ Result<std::vector<OpenSslPointer<X509_REQ>>> parse_requests(std::string_view pe
   return parse_objects(pem, source, "certificate request", PEM_read_bio_X509_REQ);
 }
 
-Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source) {
+int copy_passphrase(char* buffer, int size, int /*is_writing*/, void* passphrase) {
+  const auto* text = static_cast<const std::string_view*>(passphrase);
+  if (text == nullptr || text->empty() || std::ssize(*text) > size) {
+    return -1;
+  }
+  return static_cast<int>(text->copy(buffer, text->size()));
+}
+
+Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source,
+                                                   std::string_view passphrase) {
   OpenSslPointer<EVP_PKEY> key(
-      PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, refuse_passphrase, nullptr));
+      PEM_read_bio_PrivateKey(open_pem(pem).get(), nullptr, copy_passphrase, &passphrase));
   if (key) {
     return key;
   }
   if (pem.find("ENCRYPTED") != std::string_view::npos) {
-    return make_pem_error(source, "the private key is encrypted; decrypt it with `openssl pkey`");
+    return make_pem_error(source, passphrase.empty()
+                                      ? "the private key is encrypted, and there is no passphrase"
+                                      : "the passphrase does not decrypt the private key");
   }
   return make_absent_error(pem, source, "private key");
 }

@@ -78,7 +78,11 @@ Result<std::vector<OpenSslPointer<X509_CRL>>> parse_revocation_lists(std::string
                                                                      std::string_view source);
 Result<std::vector<OpenSslPointer<X509_REQ>>> parse_requests(std::string_view pem,
                                                              std::string_view source);
-Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source);
+Result<OpenSslPointer<EVP_PKEY>> parse_private_key(std::string_view pem, std::string_view source,
+                                                   std::string_view passphrase = {});
+/// A pem_password_cb whose context is null or a `std::string_view*`. OpenSSL's default would prompt
+/// on the terminal.
+int copy_passphrase(char* buffer, int size, int is_writing, void* passphrase);
 
 /// Returns the first DNS subject alternative name, if `validate_peer_name` accepts it.
 Result<std::string> get_certificate_name(const X509* certificate);

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/rand.h>
 
 #include <algorithm>
 
 #include "crypto/packet_cipher.hpp"
+#include "crypto/private_key.hpp"
 
 namespace pullwire {
 namespace {
@@ -85,17 +87,16 @@ OpenSslPointer<SSL_CTX> create_handle(TrustStore& trust_store) {
   return handle;
 }
 
-Secret derive_reset_secret(const EVP_PKEY* key) {
-  unsigned char* encoding = nullptr;
-  const int size = i2d_PrivateKey(key, &encoding);
-  PW_CHECK(size > 0);
-  // HKDF-Extract (RFC 5869), with the label as its salt.
-  Secret salt{};
-  std::ranges::copy(std::as_bytes(std::span("pullwire reset")), salt.begin());
-  const Secret secret =
-      compute_hmac(salt, std::as_bytes(std::span(encoding, static_cast<std::size_t>(size))));
-  OPENSSL_clear_free(encoding, static_cast<std::size_t>(size));
-  return secret;
+/// Without a secret of the key, the tokens are valid only until the process ends.
+Secret derive_reset_secret(EVP_PKEY* key, const X509* certificate) {
+  static const Secret kProcessSecret = [] {
+    Secret secret{};
+    PW_CHECK(RAND_priv_bytes(reinterpret_cast<unsigned char*>(secret.data()), secret.size()) == 1);
+    return secret;
+  }();
+  const std::string_view public_key = get_asn1_bytes(X509_get0_pubkey_bitstr(certificate));
+  return derive_key_secret(key, X509_get0_pubkey(certificate))
+      .value_or(compute_hmac(kProcessSecret, std::as_bytes(std::span(public_key))));
 }
 
 Error make_source_error(const std::filesystem::path& source, std::string_view cause) {
@@ -129,8 +130,9 @@ Result<RevocationSet> load_revocations(const Certificates& chain, const Certific
 
 }  // namespace
 
-Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
-    const CredentialPem& pem, const CredentialFiles& sources) {
+Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(const CredentialPem& pem,
+                                                                     const CredentialFiles& sources,
+                                                                     std::string_view passphrase) {
   const ExitGuard guard;
   auto chain = parse_certificates(pem.certificate, sources.certificate.string());
   if (!chain) {
@@ -151,7 +153,7 @@ Result<std::shared_ptr<const TlsContext>> TlsContext::create_context(
   auto context =
       std::make_shared<TlsContext>(std::move(*name), std::move(*chain),
                                    TrustStore(std::move(*authorities), std::move(*revocations)));
-  if (const Status status = context->load_identity(pem, sources); !status) {
+  if (const Status status = context->load_identity(pem, sources, passphrase); !status) {
     return status.error();
   }
   context->expiry_time_ = context->find_expiry_time();
@@ -164,8 +166,12 @@ TlsContext::TlsContext(std::string name, Certificates chain, TrustStore trust_st
       trust_store_(std::move(trust_store)),
       handle_(create_handle(trust_store_)) {}
 
-Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles& sources) {
-  const auto key = parse_private_key(pem.private_key, sources.private_key.string());
+Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles& sources,
+                                 std::string_view passphrase) {
+  const auto key =
+      is_key_uri(sources.private_key)
+          ? load_private_key(sources.private_key.string(), passphrase)
+          : parse_private_key(pem.private_key, sources.private_key.string(), passphrase);
   if (!key) {
     return key.error();
   }
@@ -174,7 +180,9 @@ Status TlsContext::load_identity(const CredentialPem& pem, const CredentialFiles
         sources.private_key,
         "the private key does not match the first certificate in " + sources.certificate.string());
   }
-  reset_secret_ = derive_reset_secret(key->get());
+  if (has_role(chain_.front().get(), EndpointRole::receiver)) {
+    reset_secret_ = derive_reset_secret(key->get(), chain_.front().get());
+  }
   bool is_usable = SSL_CTX_use_certificate(get_handle(), chain_.front().get()) == 1 &&
                    SSL_CTX_use_PrivateKey(get_handle(), key->get()) == 1;
   for (std::size_t index = 1; is_usable && index < chain_.size(); ++index) {

@@ -16,9 +16,11 @@ inline constexpr std::string_view kApplicationProtocol = "pullwire";
 /// Immutable and thread-safe.
 class TlsContext {
  public:
-  /// Each field of `sources` names the same field of `pem` in errors.
+  /// Each field of `sources` names the same field of `pem` in errors. The private key's may be
+  /// a URI instead.
   static Result<std::shared_ptr<const TlsContext>> create_context(const CredentialPem& pem,
-                                                                  const CredentialFiles& sources);
+                                                                  const CredentialFiles& sources,
+                                                                  std::string_view passphrase);
   TlsContext(std::string name, Certificates chain, TrustStore trust_store);
 
   SSL_CTX* get_handle() const { return handle_.get(); }
@@ -26,7 +28,7 @@ class TlsContext {
   const TrustStore& get_trust_store() const { return trust_store_; }
   /// Returns the first expiry on the path to an authority, or the leaf's if there is no such path.
   std::time_t get_expiry_time() const { return expiry_time_; }
-  /// Depends only on the private key.
+  /// For a receiver. Depends only on the private key, if `derive_key_secret` has a result.
   const Secret& get_reset_secret() const { return reset_secret_; }
 
   /// Fails if the extended key usage of the local chain excludes `role`.
@@ -37,7 +39,8 @@ class TlsContext {
   Status verify_local_chain() const;
 
  private:
-  Status load_identity(const CredentialPem& pem, const CredentialFiles& sources);
+  Status load_identity(const CredentialPem& pem, const CredentialFiles& sources,
+                       std::string_view passphrase);
   Result<VerifiedChain> verify_own_certificates() const;
   /// Whether the local chain has a certificate that `is_unusable`, and no known path without it.
   bool needs_certificate(const std::function<bool(X509*)>& is_unusable,

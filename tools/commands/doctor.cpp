@@ -81,12 +81,10 @@ class DoctorCommand final : public Command {
     const auto sender_command = parse_without_table("receive");
     const auto command = parse_without_table("send");
     const EndpointSettings& receiver_endpoint = dynamic_cast<DoctorCommand&>(*command).endpoint_;
-    const bool has_same_files = std::ranges::all_of(
-        std::array{"credentials", "certificate", "private_key", "authority", "revocation_list"},
-        [&](const char* key) {
-          return sender_command->options.find_option(key)->values ==
-                 command->options.find_option(key)->values;
-        });
+    const bool has_same_files = std::ranges::all_of(kCredentialKeys, [&](std::string_view key) {
+      return sender_command->options.find_option(key)->values ==
+             command->options.find_option(key)->values;
+    });
     if (!has_same_files) {
       check_endpoint(endpoint_, false);
     }
@@ -102,8 +100,9 @@ class DoctorCommand final : public Command {
                        is_receiver ? "receive" : "send")});
       return;
     }
-    const bool is_usable =
-        run_check("credentials", [&] { return check_certificates(endpoint.resolve_files()); });
+    const bool is_usable = run_check("credentials", [&] {
+      return check_certificates(endpoint.resolve_files(), endpoint.read_passphrase());
+    });
     if (is_usable && is_receiver) {
       run_check("role", [&] { return check_receiver_role(endpoint.load_credentials()); });
     }

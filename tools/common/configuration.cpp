@@ -4,15 +4,16 @@
 #include <toml++/toml.h>
 
 #include "common/errors.hpp"
+#include "crypto/private_key.hpp"
 #include "files/file_io.hpp"
 
 namespace pullwire::tool {
 namespace {
 
 /// The keys that may stand before the first table, for every command that has them.
-constexpr std::array<std::string_view, 9> kTopLevelKeys = {
-    "credentials",      "certificate", "private_key", "authority", "revocation_list",
-    "max_message_size", "key_log",     "udp_only",    "metrics"};
+constexpr auto kTopLevelKeys = std::to_array<std::string_view>(
+    {"credentials", "certificate", "private_key", "passphrase_file", "authority", "revocation_list",
+     "max_message_size", "key_log", "udp_only", "metrics"});
 
 class Configuration {
  public:
@@ -130,7 +131,11 @@ class Configuration {
     }
     const bool is_program_path =
         option.starts_with_program && option.values.empty() && text.find('/') != std::string::npos;
-    if (is_program_path || (option.value_name == "PATH" && !text.empty() && text != "-")) {
+    std::error_code error_code;
+    const bool is_uri = option.key == "private_key" && is_key_uri(text) &&
+                        !exists(path_.parent_path() / text, error_code);
+    if (is_program_path ||
+        (option.value_name == "PATH" && !text.empty() && text != "-" && !is_uri)) {
       text = path_.parent_path() / text;
     }
     try {

@@ -14,7 +14,10 @@ namespace pullwire::tool {
 void EndpointSettings::add_options(OptionSet& options) {
   options.add_path("credentials", directory_, "Directory written by `pullwire cert issue`");
   options.add_path("certificate", files_.certificate, "PEM certificate, then any intermediates");
-  options.add_path("private_key", files_.private_key, "PEM private key");
+  options.add_path("private_key", files_.private_key,
+                   "PEM private key, or a URI such as pkcs11:...");
+  options.add_path("passphrase_file", passphrase_file_,
+                   "File whose first line is the private key's passphrase or PIN");
   options.add_path("authority", files_.authority, "PEM CA certificates that peers must chain to");
   options.add_path("revocation_list", files_.revocation_list, "PEM certificate revocation list");
   options.add_value("max_message_size", "SIZE", max_message_size, parse_size,
@@ -49,8 +52,13 @@ CredentialFiles EndpointSettings::resolve_files() const {
   return files;
 }
 
+std::string EndpointSettings::read_passphrase() const {
+  const std::string text = passphrase_file_.empty() ? "" : read_text_file(passphrase_file_);
+  return text.substr(0, text.find_first_of("\r\n"));
+}
+
 Credentials EndpointSettings::load_credentials() const {
-  return get_value(Credentials::load_files(resolve_files()));
+  return get_value(Credentials::load_files(resolve_files(), read_passphrase()));
 }
 
 KeyLogCallback EndpointSettings::open_key_log(const Output& output) const {

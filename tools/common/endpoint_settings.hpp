@@ -11,6 +11,10 @@ namespace pullwire::tool {
 inline const CredentialFiles kCredentialNames = {"certificate.pem", "private_key.pem",
                                                  "authority.pem", "revocation_list.pem"};
 
+/// The options that select the credentials.
+inline constexpr std::array<std::string_view, 6> kCredentialKeys = {
+    "credentials", "certificate", "private_key", "passphrase_file", "authority", "revocation_list"};
+
 /// What both ends have.
 class EndpointSettings {
  public:
@@ -19,6 +23,8 @@ class EndpointSettings {
 
   bool has_credentials() const { return !directory_.empty() || !files_.certificate.empty(); }
   CredentialFiles resolve_files() const;
+  /// Empty unless `--passphrase-file` is set.
+  std::string read_passphrase() const;
   Credentials load_credentials() const;
   /// Opens the key log, with a warning. Empty unless `--key-log` is set.
   KeyLogCallback open_key_log(const Output& output) const;
@@ -30,6 +36,7 @@ class EndpointSettings {
  private:
   std::filesystem::path directory_;
   CredentialFiles files_;
+  std::filesystem::path passphrase_file_;
   std::filesystem::path key_log_;
 };
 

@@ -14,14 +14,12 @@
 #include <random>
 #include <thread>
 
+#include "common/endpoint_settings.hpp"
 #include "common/errors.hpp"
 #include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {
-
-constexpr std::array<std::string_view, 5> kCredentialKeys = {
-    "credentials", "certificate", "private_key", "authority", "revocation_list"};
 
 /// The abstract socket address on which the requester waits for one datagram: the error, if any.
 struct ReplyAddress {

@@ -29,7 +29,7 @@ Findings check_listen_address(const std::string& address);
 std::vector<Uplink> discover_uplinks(const std::vector<Address>& destinations);
 /// Checks the route from `uplink` to `destination`: its interface, its MTU and its return path.
 Findings check_route(const Uplink& uplink, const Address& destination);
-Findings check_certificates(const CredentialFiles& files);
+Findings check_certificates(const CredentialFiles& files, std::string_view passphrase);
 /// A certificate that lacks the role gives a finding with `severity`.
 Findings check_receiver_role(const Credentials& credentials);
 /// Over `uplink` alone, makes a diagnostic attach and sends full-size packets on each path.

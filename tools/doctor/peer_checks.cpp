@@ -8,6 +8,7 @@
 #include "common/signals.hpp"
 #include "common/values.hpp"
 #include "crypto/openssl_support.hpp"
+#include "crypto/private_key.hpp"
 #include "crypto/tls_context.hpp"
 #include "doctor/checks.hpp"
 #include "files/file_io.hpp"
@@ -61,6 +62,18 @@ Finding check_chain(const CredentialFiles& files, const Credentials& credentials
                   files.authority.native(), status ? "" : ": " + status.error().message),
       "append the intermediates to the certificate, use the authority that issued it, or "
       "replace a revoked one"};
+}
+
+Finding check_key_permissions(const std::filesystem::path& key) {
+  if (is_key_uri(key)) {
+    return {Severity::ok, "private_key", fmt::format("OpenSSL has loaded {}", key.native())};
+  }
+  const auto permissions = status(key).permissions();
+  const bool is_exposed =
+      (permissions & std::filesystem::perms::others_read) != std::filesystem::perms::none;
+  return {is_exposed ? Severity::warning : Severity::ok, "private_key",
+          fmt::format("{} has mode {:o}", key.native(), static_cast<unsigned>(permissions)),
+          "every user can read it: chmod o-r"};
 }
 
 Finding wait_for_connection(const RuntimePointer& sender, const std::string& label,
@@ -152,22 +165,16 @@ Finding judge_path(const Uplink& uplink, const PathStatistics& path, bool has_tc
 
 }  // namespace
 
-Findings check_certificates(const CredentialFiles& files) {
-  const auto credentials = Credentials::load_files(files);
+Findings check_certificates(const CredentialFiles& files, std::string_view passphrase) {
+  const auto credentials = Credentials::load_files(files, passphrase);
   if (!credentials) {
     return {{Severity::failure, "credentials", credentials.error().message}};
   }
-  const auto permissions = status(files.private_key).permissions();
-  const bool is_exposed =
-      (permissions & std::filesystem::perms::others_read) != std::filesystem::perms::none;
   return {{Severity::ok, "credentials", fmt::format("the name is {}", credentials->name())},
           check_chain(files, *credentials),
           check_expiry(files.certificate),
           check_expiry(files.authority),
-          {is_exposed ? Severity::warning : Severity::ok, "private_key",
-           fmt::format("{} has mode {:o}", files.private_key.native(),
-                       static_cast<unsigned>(permissions)),
-           "every user can read it: chmod o-r"}};
+          check_key_permissions(files.private_key)};
 }
 
 Findings check_receiver_role(const Credentials& credentials) {

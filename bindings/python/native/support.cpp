@@ -29,21 +29,24 @@ void bind_credentials(py::module_& module) {
       .def_static(
           "load_files",
           [](const Path& certificate, const Path& private_key, const Path& authority,
-             const std::optional<Path>& revocation_list) {
+             const std::optional<Path>& revocation_list, const std::string& passphrase) {
             return get_value(call_without_gil([&] {
               return Credentials::load_files(
-                  {certificate, private_key, authority, revocation_list.value_or("")});
+                  {certificate, private_key, authority, revocation_list.value_or("")}, passphrase);
             }));
           },
-          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = py::none())
+          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = py::none(),
+          py::kw_only(), "passphrase"_a = "")
       .def_static(
           "parse_pem",
           [](const std::string& certificate, const std::string& private_key,
-             const std::string& authority, const std::string& revocation_list) {
-            return get_value(
-                Credentials::parse_pem({certificate, private_key, authority, revocation_list}));
+             const std::string& authority, const std::string& revocation_list,
+             const std::string& passphrase) {
+            return get_value(Credentials::parse_pem(
+                {certificate, private_key, authority, revocation_list}, passphrase));
           },
-          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = "")
+          "certificate"_a, "private_key"_a, "authority"_a, "revocation_list"_a = "", py::kw_only(),
+          "passphrase"_a = "")
       .def_property_readonly("name", &Credentials::name);
 }
 

@@ -176,13 +176,21 @@ typedef void (*pullwire_event_callback)(void* context, const pullwire_event* eve
 
 typedef struct pullwire_credentials pullwire_credentials;
 
-/* The parameters are file paths or PEM texts. `revocation_list` may be NULL. */
+/* The parameters are file paths or PEM texts. The path `private_key` may also be a URI, such as
+ * "pkcs11:token=gateway;object=key". `revocation_list` may be NULL. */
 pullwire_status pullwire_credentials_load_files(const char* certificate, const char* private_key,
                                                 const char* authority, const char* revocation_list,
                                                 pullwire_credentials** credentials);
 pullwire_status pullwire_credentials_parse_pem(const char* certificate, const char* private_key,
                                                const char* authority, const char* revocation_list,
                                                pullwire_credentials** credentials);
+/* `passphrase` decrypts the private key, or is the PIN of its token. It may be NULL. */
+pullwire_status pullwire_credentials_load_files_with_passphrase(
+    const char* certificate, const char* private_key, const char* authority,
+    const char* revocation_list, const char* passphrase, pullwire_credentials** credentials);
+pullwire_status pullwire_credentials_parse_pem_with_passphrase(
+    const char* certificate, const char* private_key, const char* authority,
+    const char* revocation_list, const char* passphrase, pullwire_credentials** credentials);
 const char* pullwire_credentials_get_name(const pullwire_credentials* credentials);
 /* Senders and receivers that use the credentials are not affected. */
 void pullwire_credentials_free(pullwire_credentials* credentials);
