@@ -177,6 +177,8 @@ void ReadyQueue::select_deliveries(std::size_t count, const SenderBatchLimits* l
         (separates_urgent && selection_.back()->source->priority == Priority::high)))) {
     return;
   }
+  // `visit_deliveries` may have removed it.
+  has_urgent_arrival_ &= !arrivals_.empty();
   if (rotation_.empty() && !has_urgent_arrival_ &&
       arrivals_.size() <= (has_limits ? 0 : count - selection_.size())) {
     move_front(arrivals_, arrivals_.size(), selection_);
