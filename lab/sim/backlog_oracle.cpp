@@ -31,7 +31,8 @@ ConnectionStatistics BacklogOracle::compute_backlog(std::uint32_t sender,
   ConnectionStatistics backlog;
   for (const Tag tag : world_.get_oracle().list_pending_tags(sender)) {
     const MessageHistory& message = world_.get_messages()[tag];
-    if (message.aggregator != aggregator.value_or(message.aggregator)) {
+    if (aggregator &&
+        world_.get_senders()[sender].find_base_index(message.aggregator) != aggregator) {
       continue;
     }
     ++backlog.pending_messages;

@@ -80,6 +80,10 @@ void schedule_load(SeededSource& random, SeededSource& feature_random, World& wo
     }
     PlannedMessage message = draw_message(random, world.get_config(), unordered_fraction);
     draw_message_options(feature_random, withdrawn_fraction, message);
+    if (const double fraction = world.get_config().scenario.load.urgent_fraction;
+        fraction != 0 && feature_random.draw_chance(fraction)) {
+      message.priority = Priority::high;
+    }
     byte_count += message.size;
     world.get_environment().schedule_at(time, [&sender, message] { sender.send_message(message); });
   }

@@ -20,6 +20,9 @@ struct FaultResult {
 /// In the seeds from this one on, gateway 0 is reverted with its memory. So it is in 8 of each 100
 /// lower seeds.
 inline constexpr std::uint64_t kFirstRevertSeed = 1'000'000'000'000;
+/// In each million seeds, those from this one on have messages with Priority::high. So do 8 of each
+/// 100 others.
+inline constexpr std::uint64_t kFirstPrioritySeed = 800'000;
 
 /// Draws a world, injects faults, heals it and requires all work to finish. The result depends
 /// only on `seed`.

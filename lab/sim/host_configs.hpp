@@ -29,11 +29,13 @@ std::string make_sender_name(std::uint32_t index);
 /// The inverse of `make_sender_name`.
 std::uint32_t parse_sender_index(std::string_view name);
 /// Returns the aggregator after which a connection is named.
-std::uint32_t parse_aggregator_index(std::string_view connection_name);
 
 /// The primaries come first, then the standbys.
 /// Returns the core's index of a connection, which the urgent lanes before it have raised.
 std::uint32_t find_queue_index(const SenderCore& core, std::uint32_t public_index);
+/// Returns the public index of the connection that sends `flow`.
+std::uint32_t find_base_index(const lab::Scenario& scenario, const SenderCore& core,
+                              std::uint32_t flow);
 
 std::uint32_t count_receiver_hosts(const lab::Scenario& scenario);
 SenderHostConfig make_sender_config(const lab::Scenario& scenario, const DeploymentOptions& options,

@@ -29,6 +29,7 @@ inline constexpr const char* kNewerHeader = "newer";
 /// Times are since t=0.
 struct MessageHistory {
   std::uint32_t sender = 0;
+  /// Its flow, as in `Scenario::get_flow`. The oracles treat an urgent lane as one more aggregator.
   std::uint32_t aggregator = 0;
   std::uint32_t size = 0;
   bool is_ordered = true;

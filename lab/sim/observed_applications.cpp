@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "lab/load/flow_tags.hpp"
+#include "lab/load/names.hpp"
 #include "lab/sim/host_configs.hpp"
 
 namespace pullwire::sim {
@@ -22,23 +24,31 @@ std::string describe_event(const Event& event) {
 
 }  // namespace
 
-ObservedSender::ObservedSender(Environment& environment, SenderHostConfig config, Oracle& oracle,
+ObservedSender::ObservedSender(Environment& environment, const lab::Scenario& scenario,
+                               SenderHostConfig config, Oracle& oracle,
                                const PayloadSource& payloads)
     : environment_(environment),
+      scenario_(scenario),
       oracle_(oracle),
       payloads_(payloads),
       random_(environment.make_random()),
       host_(environment, std::move(config), *this),
-      connections_(host_.get_config().connections.size()) {}
+      connections_(scenario.count_flows()) {}
+
+std::uint32_t ObservedSender::find_base_index(std::uint32_t flow) const {
+  return sim::find_base_index(scenario_, host_.get_core(), flow);
+}
 
 void ObservedSender::send_message(const PlannedMessage& message) {
-  Connection& connection = connections_[message.aggregator];
+  Connection& connection =
+      connections_.at(scenario_.get_flow(message.aggregator, message.priority));
   connection.backlog.push_back(message);
   host_.get_process().post({}, [this, &connection] { submit_backlog(connection); });
 }
 
 void ObservedSender::submit_backlog(Connection& connection) {
-  if (&connection >= connections_.data() + host_.count_members()) {
+  const auto flow = static_cast<std::uint32_t>(&connection - connections_.data());
+  if (find_base_index(flow) >= host_.count_members()) {
     connection.backlog.clear();
   }
   while (!connection.is_blocked && !connection.backlog.empty()) {
@@ -62,14 +72,16 @@ void ObservedSender::submit_backlog(Connection& connection) {
     }
     SendOptions options{.tag = message.batch_number.value_or(tag),
                         .ordered = message.is_ordered,
-                        .headers = message.headers};
+                        .headers = message.headers,
+                        .priority = lab::get_flow_priority(scenario_, flow)};
     std::optional<Duration> expiry_time;
     if (message.lifetime) {
       options.expires_at = host_.read_true_wall_clock() + *message.lifetime;
       expiry_time = environment_.get_elapsed() + *message.lifetime - 1us;
     }
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), message.aggregator, std::move(payload), options, saved_size);
+        host_.read_clock(), find_queue_index(host_.get_core(), find_base_index(flow)),
+        std::move(payload), options, saved_size);
     if (!id) {
       connection.is_blocked = true;
       if (id.error().code != ErrorCode::would_block && id.error().code != ErrorCode::closed) {
@@ -78,10 +90,10 @@ void ObservedSender::submit_backlog(Connection& connection) {
       return;
     }
     environment_.trace("S{} accepts tag {} for A{} as {:.6}:{} size={} ordered={}", get_index(),
-                       tag, message.aggregator, to_string(id->stream_id), id->sequence,
-                       message.size, message.is_ordered);
+                       tag, flow, to_string(id->stream_id), id->sequence, message.size,
+                       message.is_ordered);
     oracle_.record_acceptance({.sender = get_index(),
-                               .aggregator = message.aggregator,
+                               .aggregator = flow,
                                .size = message.size,
                                .is_ordered = message.is_ordered,
                                .id = *id,
@@ -124,10 +136,13 @@ std::optional<std::string> ObservedSender::find_unfinished_work() const {
 
 void ObservedSender::handle_start() {
   std::vector<Tag> pending_tags;
+  std::optional<std::uint64_t> last_stored_tag;
   for (std::uint32_t index = 0; index < host_.count_connections(); ++index) {
     const std::map<std::uint64_t, Tag> batches = oracle_.get_reports().list_batches(get_index());
-    for (const std::uint64_t batch_number :
-         host_.get_core().get_recovered_state(index).pending_tags) {
+    const RecoveredState state =
+        host_.get_core().get_recovered_state(find_queue_index(host_.get_core(), index));
+    last_stored_tag = std::max(last_stored_tag, state.last_stored_tag);
+    for (const std::uint64_t batch_number : state.pending_tags) {
       // An unknown one is its own Tag, which the oracle then judges.
       const auto batch = batches.find(batch_number);
       pending_tags.push_back(batch != batches.end() ? batch->second : batch_number);
@@ -137,6 +152,9 @@ void ObservedSender::handle_start() {
   host_.access_core().take_completions(outcomes);
   environment_.trace("S{} starts with {} pending messages and {} outcomes", get_index(),
                      pending_tags.size(), outcomes.size());
+  if (host_.get_config().has_increasing_tags && last_stored_tag) {
+    oracle_.check_last_stored_tag(get_index(), *last_stored_tag, pending_tags, outcomes);
+  }
   oracle_.record_sender_start(get_index(), pending_tags, outcomes);
   for (const Completion::Data& completion : outcomes) {
     handle_completion(completion);
@@ -158,7 +176,6 @@ void ObservedSender::plan_resubmissions(std::uint32_t aggregator) {
   for (auto count = std::min(resubmission_count_, batch_numbers.size()); count > 0; --count) {
     const MessageHistory& original = oracle_.get_messages()[*batch_number];
     backlog.push_front({.size = original.size,
-                        .aggregator = aggregator,
                         .is_ordered = original.is_ordered,
                         .batch_number = *batch_number++});
   }
@@ -167,6 +184,10 @@ void ObservedSender::plan_resubmissions(std::uint32_t aggregator) {
 void ObservedSender::handle_completion(const Completion::Data& reported) {
   Completion::Data completion = reported;
   completion.tag = oracle_.find_tag(reported.id, reported.tag);
+  completion.connection_index = scenario_.get_flow(reported.connection_index, reported.priority);
+  if (find_base_index(completion.connection_index) != reported.connection_index) {
+    environment_.report_violation("P2: an urgent message's outcome has another connection");
+  }
   environment_.trace("S{} hears {} for tag {}", get_index(), to_string(completion.outcome),
                      completion.tag);
   outcome_time_ = environment_.get_elapsed();
@@ -178,8 +199,12 @@ void ObservedSender::schedule_acknowledgement(Tag tag) {
   host_.get_process().post(random_.draw_duration({}, max_acknowledgement_delay_), [this, tag] {
     const MessageHistory& message = oracle_.get_messages().at(tag);
     oracle_.record_acknowledgement(get_index(), tag);
-    host_.access_core().acknowledge_outcome(host_.read_clock(), message.aggregator,
-                                            message.id.sequence);
+    SenderCore& core = host_.access_core();
+    const std::uint32_t index = find_queue_index(core, find_base_index(message.aggregator));
+    core.acknowledge_outcome(
+        host_.read_clock(),
+        scenario_.is_urgent_flow(message.aggregator) ? core.find_urgent_lane(index).value() : index,
+        message.id.sequence);
   });
 }
 
@@ -220,7 +245,8 @@ void ObservedSender::handle_event(const Event& event) {
                                   event.error->message);
   }
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    if (host_.get_config().connections[index].get_name() != event.peer_name) {
+    if (host_.get_config().connections[find_base_index(index)].get_name() != event.peer_name ||
+        lab::get_flow_priority(scenario_, index) != event.priority) {
       continue;
     }
     oracle_.record_sender_event(get_index(), index, event, host_.is_recovering());
@@ -235,10 +261,12 @@ void ObservedSender::handle_event(const Event& event) {
   }
 }
 
-ObservedReceiver::ObservedReceiver(Environment& environment, ReceiverHostConfig config,
-                                   std::uint32_t aggregator, Oracle& oracle,
-                                   const PayloadSource& payloads, ApplicationStore* store)
+ObservedReceiver::ObservedReceiver(Environment& environment, const lab::Scenario& scenario,
+                                   ReceiverHostConfig config, std::uint32_t aggregator,
+                                   Oracle& oracle, const PayloadSource& payloads,
+                                   ApplicationStore* store)
     : environment_(environment),
+      scenario_(scenario),
       aggregator_(aggregator),
       oracle_(oracle),
       payloads_(payloads),
@@ -293,15 +321,16 @@ void ObservedReceiver::receive_batch() {
     const DeliverySource& source = *delivery->source;
     environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
                        delivery->is_redelivered, source.ownership.epoch);
-    const HandOver hand_over{tag,
-                             delivery->id,
-                             source.key.sender_name,
-                             parse_aggregator_index(source.key.connection_name),
-                             source.ownership.owner_token,
-                             delivery->is_redelivered,
-                             begin_index,
-                             oracle_.get_hand_over_count(),
-                             store_ != nullptr && store_->is_fenced(source.key, source.ownership)};
+    const HandOver hand_over{
+        tag,
+        delivery->id,
+        source.key.sender_name,
+        lab::parse_flow_name(scenario_, source.key.connection_name).value_or(0),
+        source.ownership.owner_token,
+        delivery->is_redelivered,
+        begin_index,
+        oracle_.get_hand_over_count(),
+        store_ != nullptr && store_->is_fenced(source.key, source.ownership)};
     if (!oracle_.record_hand_over(hand_over)) {
       return;
     }

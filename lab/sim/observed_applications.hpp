@@ -25,12 +25,13 @@ struct PlannedMessage {
   std::vector<Header> headers;
   /// Set for a resubmission.
   std::optional<std::uint64_t> batch_number;
+  Priority priority = Priority::normal;
 };
 
 class ObservedSender final : public SenderApplication {
  public:
-  ObservedSender(Environment& environment, SenderHostConfig config, Oracle& oracle,
-                 const PayloadSource& payloads);
+  ObservedSender(Environment& environment, const lab::Scenario& scenario, SenderHostConfig config,
+                 Oracle& oracle, const PayloadSource& payloads);
 
   SenderHost& get_host() { return host_; }
   std::uint32_t get_event_count(EventKind kind) { return event_counts_[kind]; }
@@ -45,6 +46,8 @@ class ObservedSender final : public SenderApplication {
   void set_report_delay(Duration delay) { report_delay_ = delay; }
   /// At each start, the application sends again up to `count` batches that its outbox lacks.
   void set_resubmission_count(std::size_t count) { resubmission_count_ = count; }
+  /// Returns the connection whose events, completions and statistics include those of `flow`.
+  std::uint32_t find_base_index(std::uint32_t flow) const;
   /// Returns the time since t=0 of the latest outcome.
   Duration get_outcome_time() const { return outcome_time_; }
   /// Describes what the application still waits for.
@@ -72,10 +75,12 @@ class ObservedSender final : public SenderApplication {
   void schedule_submission(Connection& connection);
 
   Environment& environment_;
+  const lab::Scenario& scenario_;
   Oracle& oracle_;
   const PayloadSource& payloads_;
   SeededSource random_;
   SenderHost host_;
+  /// By flow.
   std::vector<Connection> connections_;
   Duration max_acknowledgement_delay_{};
   Duration report_delay_{};
@@ -120,8 +125,9 @@ struct ConsumerBehavior {
 class ObservedReceiver final : public ReceiverApplication {
  public:
   /// With `store`, each verdict is committed in the application's transaction.
-  ObservedReceiver(Environment& environment, ReceiverHostConfig config, std::uint32_t aggregator,
-                   Oracle& oracle, const PayloadSource& payloads, ApplicationStore* store);
+  ObservedReceiver(Environment& environment, const lab::Scenario& scenario,
+                   ReceiverHostConfig config, std::uint32_t aggregator, Oracle& oracle,
+                   const PayloadSource& payloads, ApplicationStore* store);
 
   ReceiverHost& get_host() { return host_; }
   std::uint32_t get_event_count(EventKind kind) { return event_counts_[kind]; }
@@ -157,6 +163,7 @@ class ObservedReceiver final : public ReceiverApplication {
   void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
 
   Environment& environment_;
+  const lab::Scenario& scenario_;
   std::uint32_t aggregator_;
   Oracle& oracle_;
   const PayloadSource& payloads_;

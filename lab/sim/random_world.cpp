@@ -188,6 +188,14 @@ void add_lanes(SeededSource random, WorldConfig& config) {
 
 }  // namespace
 
+bool has_priorities(std::uint64_t seed) {
+  // No seed that is kept as a test without priorities is in these ranges.
+  const std::uint64_t index = seed % 1000;
+  return seed % 1'000'000 >= kFirstPrioritySeed || (index >= 543 && index < 570) ||
+         (index >= 730 && index < 750) || (index >= 785 && index < 795) ||
+         (index >= 840 && index < 854) || (index >= 905 && index < 915);
+}
+
 bool has_lanes(std::uint64_t seed) {
   // No seed that is kept as a test without lanes is in these ranges.
   const std::uint64_t index = seed % 1000;
@@ -259,6 +267,9 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   config.scenario.aggregators.ingress_action = random.draw_choice(
       {lab::IngressAction::trim, lab::IngressAction::drop, lab::IngressAction::none});
   config.scenario.aggregators.ingress_threshold = random.draw_choice({0.0, 0.02, 0.5});
+  if (has_priorities(seed)) {
+    config.scenario.load.urgent_fraction = random.draw_choice({0.02, 0.3, 0.9});
+  }
   return config;
 }
 

@@ -11,6 +11,7 @@ namespace pullwire::sim {
 inline constexpr std::uint64_t kFirstLaneSeed = 500'000'000'000;
 /// Returns whether the gateways of the world use one group with lanes.
 bool has_lanes(std::uint64_t seed);
+bool has_priorities(std::uint64_t seed);
 
 WorldConfig draw_world_config(std::uint64_t seed);
 

@@ -8,7 +8,6 @@
 #include "lab/load/names.hpp"
 #include "lab/load/workload.hpp"
 #include "lab/sim/host_configs.hpp"
-#include "sender/connection/connection_group.hpp"
 
 namespace pullwire::sim {
 
@@ -74,13 +73,8 @@ Gateway::Gateway(Environment& environment, const lab::Scenario& scenario, Sender
   }
 }
 
-std::uint32_t Gateway::find_base_index(std::uint32_t flow) const {
-  const lab::AggregatorSpec& spec = scenario_.aggregators;
-  const SenderCore& core = host_.get_core();
-  if (scenario_.is_urgent_flow(flow) && spec.group && spec.lane_count == 0) {
-    return static_cast<std::uint32_t>(core.get_group(0).find_member(0));
-  }
-  return find_queue_index(core, scenario_.get_flow_connection(flow));
+std::uint32_t Gateway::find_base_queue(std::uint32_t flow) const {
+  return find_queue_index(host_.get_core(), find_base_index(scenario_, host_.get_core(), flow));
 }
 
 bool Gateway::is_finished() const {
@@ -109,7 +103,7 @@ void Gateway::handle_start() {
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     Connection& connection = connections_[index];
     const RecoveredState recovered = lab::select_flow_state(
-        scenario_, index, host_.get_core().get_recovered_state(find_base_index(index)));
+        scenario_, index, host_.get_core().get_recovered_state(find_base_queue(index)));
     // What the outbox did not store was never transmitted, so it is safe to resubmit.
     connection.next_index =
         std::max(connection.first_recoverable_index,
@@ -169,7 +163,7 @@ Duration Gateway::submit_to_connection(std::uint32_t index) {
                   .value_or(payload);
     const auto saved_size = static_cast<std::uint32_t>(record.size - payload.bytes.size());
     const Result<MessageId> id = host_.access_core().submit_message(
-        host_.read_clock(), find_base_index(index), std::move(payload),
+        host_.read_clock(), find_base_queue(index), std::move(payload),
         {.tag = lab::make_tag(scenario_, index, record.key.index),
          .ordered = scenario_.load.ordered,
          .priority = lab::get_flow_priority(scenario_, index)},
@@ -201,7 +195,7 @@ Duration Gateway::announce_messages(std::uint32_t index) {
       return Duration(record.due_ns) - notice;
     }
     if (delay > 0s) {
-      host_.access_core().announce_message(host_.read_clock(), find_base_index(index), record.size,
+      host_.access_core().announce_message(host_.read_clock(), find_base_queue(index), record.size,
                                            delay);
     }
   }

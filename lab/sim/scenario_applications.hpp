@@ -63,8 +63,9 @@ class Gateway final : public SenderApplication {
     bool is_blocked = false;
   };
 
-  /// Returns the connection whose state and completions include those of `flow`.
-  std::uint32_t find_base_index(std::uint32_t flow) const;
+  /// Returns the core's index of the connection whose state and completions include those of
+  /// `flow`.
+  std::uint32_t find_base_queue(std::uint32_t flow) const;
   Instant submit_due_messages();
   /// Returns when the next message is due, as a time since t=0.
   Duration submit_to_connection(std::uint32_t index);

@@ -24,6 +24,18 @@ class NumericResolver final : public AddressResolver {
 
 NumericResolver numeric_resolver;
 
+double count_payload_bytes(const OutboxRequest& request, const OutboxResponse& response) {
+  std::size_t count = 0;
+  for (const OutboxRecord& record : request.records) {
+    const auto* message = std::get_if<StoredMessage>(&record.change);
+    count += message != nullptr ? message->payload.bytes.size() : 0;
+  }
+  for (const StoredMessage& message : response.read_result.messages) {
+    count += message.payload.bytes.size();
+  }
+  return static_cast<double>(count);
+}
+
 }  // namespace
 
 SenderHost::Instance::Instance(SenderConfig config, RandomSource& random,
@@ -205,7 +217,8 @@ Instant SenderHost::run_iteration() {
 
 void SenderHost::check_group_store() {
   std::optional<UniqueId> first_id;
-  for (std::uint32_t index = 0; config_.is_group && index < count_connections(); ++index) {
+  for (std::uint32_t index = 0; config_.is_group && index < instance_->core.count_connections();
+       ++index) {
     const std::optional<UniqueId> id = instance_->core.get_receipt_store_id(index);
     first_id = first_id ? first_id : id;
     if (id && id != first_id) {
@@ -243,7 +256,12 @@ void SenderHost::schedule_outbox_request() {
     if (!instance_->response) {
       instance_->response = execute_request(*instance_->outbox, *instance_->request);
     }
-    process_.post(return_delay, [this] {
+    const double rate = environment_.get_host_model().outbox_rate;
+    const Duration transfer_time =
+        rate != 0
+            ? from_seconds(count_payload_bytes(*instance_->request, *instance_->response) / rate)
+            : Duration();
+    process_.post(return_delay + transfer_time, [this] {
       instance_->request = nullptr;
       access_core().handle_outbox_response(read_clock(), instance_->response.value());
       instance_->response.reset();

@@ -43,13 +43,22 @@ std::vector<std::uint32_t> list_store_indexes(const WorldConfig& config) {
   return indexes;
 }
 
+/// Returns the store index of each aggregator and of each flow.
+std::vector<std::uint32_t> list_flow_store_indexes(const WorldConfig& config) {
+  std::vector<std::uint32_t> indexes = list_store_indexes(config);
+  for (std::size_t flow = indexes.size(); flow < config.scenario.count_flows(); ++flow) {
+    indexes.push_back(indexes[config.scenario.get_flow_connection(flow) % indexes.size()]);
+  }
+  return indexes;
+}
+
 }  // namespace
 
 World::World(WorldConfig config)
     : config_(std::move(config)),
       environment_(config_.scenario, config_.host_model, {}),
       payloads_(static_cast<std::uint32_t>(config_.deployment.max_message_size)),
-      oracle_(environment_, describe_senders(config_), list_store_indexes(config_)) {
+      oracle_(environment_, describe_senders(config_), list_flow_store_indexes(config_)) {
   environment_.set_trace_level(config_.trace_level);
   if (config_.has_compression) {
     payloads_.make_compressible();
@@ -62,7 +71,8 @@ World::World(WorldConfig config)
     host_config.name = make_sender_name(get_name_index(config_, gateway));
     host_config.slot_rate = config_.slot_rate;
     host_config.has_increasing_tags = config_.has_increasing_tags;
-    senders_.emplace_back(environment_, std::move(host_config), oracle_, payloads_);
+    senders_.emplace_back(environment_, config_.scenario, std::move(host_config), oracle_,
+                          payloads_);
     if (get_name_index(config_, gateway) == gateway) {
       start_sender(gateway);
     }
@@ -97,7 +107,8 @@ void World::create_receivers() {
         make_receiver_config(config_.scenario, config_.deployment, index);
     host_config.shared_store = store;
     host_config.is_durable = mode == ReceiptMode::directory;
-    receivers_.emplace_back(environment_, std::move(host_config), aggregator, oracle_, payloads_,
+    receivers_.emplace_back(environment_, config_.scenario, std::move(host_config), aggregator,
+                            oracle_, payloads_,
                             mode == ReceiptMode::transaction ? store.get() : nullptr);
     start_receiver(index);
   }

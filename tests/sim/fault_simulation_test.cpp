@@ -32,6 +32,12 @@ INSTANTIATE_TEST_SUITE_P(Lanes, QuickSeedsTest,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(Priorities, QuickSeedsTest,
+                         testing::Values(kFirstPrioritySeed, kFirstPrioritySeed + kSeedsPerTest,
+                                         kFirstLaneSeed + kFirstPrioritySeed,
+                                         kFirstRevertSeed + kFirstPrioritySeed),
+                         testing::PrintToStringParamName());
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {

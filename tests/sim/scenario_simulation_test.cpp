@@ -66,6 +66,22 @@ TEST(ScenarioSimulationTest, SeedDeterminesTheRun) {
   EXPECT_LT(Duration(std::ranges::max(latencies)), 900ms);
 }
 
+TEST(ScenarioSimulationTest, UrgentFlowsSurviveAKillOfTheGateways) {
+  for (const char* layout :
+       {"aggregators.group=false", "aggregators.lanes=0", "aggregators.lanes=4"}) {
+    const lab::CheckedRun run =
+        simulate_and_check(make_event("kill_gateways"),
+                           {"durable=true", "load.urgent_fraction=0.2", "aggregators.group=true",
+                            "aggregators.store='postgres'", layout});
+    const std::uint32_t connection_count = layout == std::string("aggregators.lanes=4") ? 4 : 2;
+    const auto urgent_count = std::ranges::count_if(
+        run.messages, [&](const auto& row) { return row.key.aggregator >= connection_count; });
+    EXPECT_NEAR(static_cast<double>(urgent_count) / static_cast<double>(run.messages.size()), 0.2,
+                0.04)
+        << layout;
+  }
+}
+
 TEST(ScenarioSimulationTest, PausesAndStallsDelayMessagesForTheirLength) {
   for (const char* kind : {"pause_aggregator", "pause_gateways", "stall_consumer"}) {
     const lab::CheckedRun run = simulate_and_check(make_event(kind));
