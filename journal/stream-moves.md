@@ -108,7 +108,8 @@ The proof needs only that the former stream has no message of this history from 
 then applies to the new attach. The store's fingerprints suffice, because that attach does not list the moved sequences, and so ends an ownership whose application holds one. Such a hand-over has no receipt, and
 its repeat is flagged, as after a crash. The store still abandons a stale move at once if the former stream's row is damaged, or if a moved message is already confirmed or abandoned.
 
-The directed test replays the dead start's attach at the store, since the seed has another run at every later commit.
+With this change applied to `281dd21`, the seed has no violation, and the message that it had named is delivered. It has another run at later commits, so the directed test replays the dead start's attach at the store.
+The 10,000 seeds from 710000000 and the 2,000 revert histories from 1000710000000 then had no violation.
 
 ## The proof of an outcome from another store
 
