@@ -79,9 +79,10 @@ void wait_until_readable(int descriptor, int timeout_ms) {
 
 template <auto kLoad>
 pullwire_credentials* load_credentials(const char* certificate, const char* private_key,
-                                       const char* authority, const char* revocation_list) {
+                                       const char* authority, const char* revocation_list,
+                                       const char* passphrase) {
   return create_handle<pullwire_credentials>(kLoad, certificate, private_key, authority,
-                                             revocation_list);
+                                             revocation_list, passphrase);
 }
 
 }  // namespace
@@ -121,8 +122,10 @@ std::vector<NativeMethod> list_endpoint_methods() {
           bind_method<free_context>("freeContext"),
           bind_method<copy_bytes>("copyBytes"),
           bind_method<wait_until_readable>("waitUntilReadable"),
-          bind_method<load_credentials<pullwire_credentials_load_files>>("loadCredentials"),
-          bind_method<load_credentials<pullwire_credentials_parse_pem>>("parseCredentials"),
+          bind_method<load_credentials<pullwire_credentials_load_files_with_passphrase>>(
+              "loadCredentials"),
+          bind_method<load_credentials<pullwire_credentials_parse_pem_with_passphrase>>(
+              "parseCredentials"),
           bind_method<pullwire_credentials_get_name>("getCredentialsName"),
           bind_method<pullwire_credentials_free>("freeCredentials")};
 }

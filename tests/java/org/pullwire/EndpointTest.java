@@ -59,7 +59,7 @@ class EndpointTest extends EndpointCase {
     assertFails(ErrorCode.INVALID_ARGUMENT,
         Sender.builder(loadCredentials("gateway")).outboxInMemory()::open);
     assertFails(ErrorCode.STORAGE, buildReceiver().keyLogFile(directory)::open);
-    assertThrows(PullwireException.class, () -> Credentials.parsePem("", "", "", null));
+    assertThrows(PullwireException.class, () -> Credentials.parsePem("", "", "", null, null));
     Sender sender = openSender();
     assertFails(ErrorCode.INVALID_ARGUMENT, () -> sender.connect("agg1\0x", PRIVATE_ADDRESS));
     Connection connection = connect(sender);
@@ -69,6 +69,21 @@ class EndpointTest extends EndpointCase {
     assertFails(ErrorCode.TIMEOUT,
         () -> connection.send(new byte[1 << 20], SendOptions.DEFAULT, Duration.ofMillis(-1)));
     assertFails(ErrorCode.TIMEOUT, () -> connection.flush(Duration.ofMillis(1)));
+  }
+
+  @Test
+  void anEncryptedKeyNeedsItsPassphrase() throws Exception {
+    Path source = Path.of(System.getProperty("test.credentials"), "gateway");
+    Path certificate = source.resolve("certificate.pem");
+    Path authority = source.resolve("authority.pem");
+    Path key = directory.resolve("encrypted.pem");
+    assertEquals(0, new ProcessBuilder("openssl", "pkey", "-aes256", "-passout", "pass:secret",
+        "-in", source + "/private_key.pem", "-out", key.toString()).start().waitFor());
+    assertThrows(PullwireException.class, () -> Credentials.loadFiles(certificate, key, authority));
+    assertEquals("gateway",
+        Credentials.loadFiles(certificate, key.toString(), authority, null, "secret").name());
+    assertEquals("gateway", Credentials.parsePem(Files.readString(certificate),
+        Files.readString(key), Files.readString(authority), null, "secret").name());
   }
 
   @Test
@@ -162,7 +177,7 @@ class EndpointTest extends EndpointCase {
     }
     Sender sender = closeLater(buildSender().outboxDirectory(directory.resolve("empty"))
         .outboxName("main").explicitAcknowledgement(true).onEvent(events::add).open());
-    connect(sender);
+    connect(sender).deliver(PAYLOAD, SendOptions.ofTag(18)).get();
     assertEquals(OptionalLong.of(17),
         takeEvent(events, EventKind.OUTBOX_BEHIND).settledTags().get(0).throughTag());
     sender.acknowledgeReports();

@@ -31,21 +31,39 @@ public final class Credentials {
   /** {@code revocationList} may be null. */
   public static Credentials loadFiles(
       Path certificate, Path privateKey, Path authority, Path revocationList) {
-    return new Credentials(Native.loadCredentials(
-        Utf8.encode(certificate.toString(), "certificate"),
-        Utf8.encode(privateKey.toString(), "privateKey"),
-        Utf8.encode(authority.toString(), "authority"),
-        revocationList == null ? null : Utf8.encode(revocationList.toString(), "revocationList")));
+    return loadFiles(certificate, privateKey.toString(), authority, revocationList, null);
   }
 
-  /** Takes PEM texts. {@code revocationList} may be null. */
-  public static Credentials parsePem(
-      String certificate, String privateKey, String authority, String revocationList) {
+  /**
+   * Loads a key that is encrypted, or that is in a TPM or an HSM.
+   *
+   * @param privateKey a path, or a URI such as "pkcs11:token=gateway;object=key"
+   * @param revocationList may be null
+   * @param passphrase decrypts the key, or is the PIN of its token; may be null
+   */
+  public static Credentials loadFiles(
+      Path certificate, String privateKey, Path authority, Path revocationList, String passphrase) {
+    return new Credentials(Native.loadCredentials(
+        Utf8.encode(certificate.toString(), "certificate"),
+        Utf8.encode(privateKey, "privateKey"),
+        Utf8.encode(authority.toString(), "authority"),
+        encodeNullable(revocationList, "revocationList"),
+        encodeNullable(passphrase, "passphrase")));
+  }
+
+  /** Takes PEM texts. {@code revocationList} and {@code passphrase} may be null. */
+  public static Credentials parsePem(String certificate, String privateKey, String authority,
+      String revocationList, String passphrase) {
     return new Credentials(Native.parseCredentials(
         Utf8.encode(certificate, "certificate"),
         Utf8.encode(privateKey, "privateKey"),
         Utf8.encode(authority, "authority"),
-        revocationList == null ? null : Utf8.encode(revocationList, "revocationList")));
+        encodeNullable(revocationList, "revocationList"),
+        encodeNullable(passphrase, "passphrase")));
+  }
+
+  private static byte[] encodeNullable(Object value, String parameter) {
+    return value == null ? null : Utf8.encode(value.toString(), parameter);
   }
 
   /** Returns the name in the certificate. */

@@ -48,10 +48,10 @@ final class Native {
   static native void freeContext(long context);
   static native byte[] copyBytes(long address, long size);
   static native void waitUntilReadable(int descriptor, int timeoutMilliseconds);
-  static native long loadCredentials(
-      byte[] certificate, byte[] privateKey, byte[] authority, byte[] revocationList);
-  static native long parseCredentials(
-      byte[] certificate, byte[] privateKey, byte[] authority, byte[] revocationList);
+  static native long loadCredentials(byte[] certificate, byte[] privateKey, byte[] authority,
+      byte[] revocationList, byte[] passphrase);
+  static native long parseCredentials(byte[] certificate, byte[] privateKey, byte[] authority,
+      byte[] revocationList, byte[] passphrase);
   static native byte[] getCredentialsName(long credentials);
   static native void freeCredentials(long credentials);
 
