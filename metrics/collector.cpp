@@ -20,35 +20,50 @@ prometheus::MetricFamily convert_family(const MetricFamily& source) {
   return family;
 }
 
-template <typename Statistics>
 class Collector final : public prometheus::Collectable {
  public:
-  Collector(std::function<Statistics()> get_statistics, const MetricsOptions& options)
-      : get_statistics_(std::move(get_statistics)), collector_(options.max_peers) {}
+  explicit Collector(std::function<std::vector<MetricFamily>()> collect_families)
+      : collect_families_(std::move(collect_families)) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
     std::vector<prometheus::MetricFamily> families;
-    for (const MetricFamily& family : collector_.collect_families(get_statistics_())) {
+    for (const MetricFamily& family : collect_families_()) {
       families.push_back(convert_family(family));
     }
     return families;
   }
 
  private:
-  std::function<Statistics()> get_statistics_;
-  mutable MetricsCollector collector_;
+  std::function<std::vector<MetricFamily>()> collect_families_;
 };
+
+template <typename Statistics>
+std::shared_ptr<Collector> make_collector(std::function<Statistics()> get_statistics,
+                                          const MetricsOptions& options) {
+  return std::make_shared<Collector>(
+      [get_statistics = std::move(get_statistics),
+       collector = std::make_shared<MetricsCollector>(options.max_peers)] {
+        return collector->collect_families(get_statistics());
+      });
+}
 
 }  // namespace
 
 std::shared_ptr<prometheus::Collectable> make_sender_collector(
     std::function<SenderStatistics()> get_statistics, const MetricsOptions& options) {
-  return std::make_shared<Collector<SenderStatistics>>(std::move(get_statistics), options);
+  return make_collector(std::move(get_statistics), options);
 }
 
 std::shared_ptr<prometheus::Collectable> make_receiver_collector(
     std::function<ReceiverStatistics()> get_statistics, const MetricsOptions& options) {
-  return std::make_shared<Collector<ReceiverStatistics>>(std::move(get_statistics), options);
+  return make_collector(std::move(get_statistics), options);
+}
+
+std::shared_ptr<prometheus::Collectable> make_fleet_collector(std::shared_ptr<ReceiptStore> store,
+                                                              const MetricsOptions& options) {
+  return std::make_shared<Collector>([store = std::move(store), options] {
+    return collect_fleet_families(*store, options.max_peers);
+  });
 }
 
 }  // namespace pullwire

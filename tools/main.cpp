@@ -34,6 +34,11 @@ std::vector<CommandEntry> list_commands() {
        create_store_promote_command},
       {"store upgrade", "Create or upgrade the tables of a PostgreSQL store",
        create_store_upgrade_command},
+      {"group list", "List the members of the groups in a database", create_group_list_command},
+      {"group add", "Add a member, or set its addresses and weight", create_group_add_command},
+      {"group drain", "Move a member's lanes to the other members", create_group_drain_command},
+      {"group remove", "Remove a member from its group's list", create_group_remove_command},
+      {"fleet", "List the gateways of a database, the furthest behind first", create_fleet_command},
       {"ingress install", "Install the rule on an interface", create_ingress_install_command},
       {"ingress show", "Show the rule and its counters", create_ingress_show_command},
       {"ingress remove", "Remove the rule", create_ingress_remove_command}};
@@ -114,6 +119,7 @@ std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptio
   root.require_subcommand(1);
   root.add_subcommand("cert", "Create, issue and revoke certificates")->require_subcommand(1);
   root.add_subcommand("store", "Manage a receipt store")->require_subcommand(1);
+  root.add_subcommand("group", "Manage the member lists of groups")->require_subcommand(1);
   root.add_subcommand("ingress", "Manage the ingress rule of a Linux router")
       ->require_subcommand(1);
 

@@ -5,40 +5,13 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/metric_family_builder.hpp"
+
 namespace pullwire {
 namespace {
 
-using Labels = decltype(MetricSeries::labels);
-
 /// No certificate can have this name.
 constexpr const char* kOtherPeers = "(other)";
-
-/// Collects series into families.
-class FamilyBuilder {
- public:
-  explicit FamilyBuilder(std::string prefix) : prefix_(std::move(prefix)) {}
-
-  void add_series(std::string_view name, const char* help, double value, Labels labels = {}) {
-    MetricFamily& family = families_[name];
-    if (family.series.empty()) {
-      family.name = prefix_ + std::string(name);
-      family.help = help;
-    }
-    family.series.push_back({std::move(labels), value});
-  }
-
-  std::vector<MetricFamily> take_families() {
-    std::vector<MetricFamily> families;
-    for (auto& [name, family] : families_) {
-      families.push_back(std::move(family));
-    }
-    return families;
-  }
-
- private:
-  std::string prefix_;
-  std::map<std::string_view, MetricFamily> families_;
-};
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -107,7 +80,7 @@ void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
 }
 
 void add_peer(const std::string& name, const ConnectionStatistics& source, FamilyBuilder& builder) {
-  const Labels labels = {{"peer", name}};
+  const MetricLabels labels = {{"peer", name}};
   builder.add_series("peer_connected", "1 while the peer is connected and answers.",
                      source.connected, labels);
   builder.add_series("peer_oldest_unconfirmed_seconds", "Age of the oldest unconfirmed message.",
@@ -136,10 +109,10 @@ void add_peer(const std::string& name, const ConnectionStatistics& source, Famil
 
 void add_path(const std::string& name, const PathStatistics& path, bool is_sender,
               FamilyBuilder& builder) {
-  const Labels labels = {{"peer", name}, {"path", std::to_string(path.index)}};
+  const MetricLabels labels = {{"peer", name}, {"path", std::to_string(path.index)}};
   // Only this series has the address, so a change of address does not restart the others. A
   // sender's port is left out, since each session has another.
-  Labels route_labels = labels;
+  MetricLabels route_labels = labels;
   route_labels.push_back({"uplink", path.uplink});
   route_labels.push_back(
       {"address", path.remote_address.substr(

@@ -9,6 +9,8 @@
 
 namespace pullwire {
 
+class ReceiptStore;
+
 struct MetricSeries {
   /// Names and values.
   std::vector<std::pair<const char*, std::string>> labels;
@@ -42,6 +44,11 @@ class PULLWIRE_API MetricsCollector {
   std::mutex mutex_;
   std::set<std::string> listed_names_;
 };
+
+/// Reads the gateways and the members of `store`. The `max_gateways` that are furthest behind, and
+/// as many whose certificates expire first, get series of their own.
+PULLWIRE_API std::vector<MetricFamily> collect_fleet_families(ReceiptStore& store,
+                                                              std::size_t max_gateways);
 
 /// Returns Prometheus's text format, version 0.0.4.
 std::string format_metrics(const std::vector<MetricFamily>& families);

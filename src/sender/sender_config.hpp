@@ -36,6 +36,8 @@ struct SenderConfig {
   /// Both clocks at one moment, at or before the construction.
   Instant start_time;
   std::chrono::system_clock::time_point start_wall_time;
+  /// Returns `HealthStatistics::certificate_expiry_time`.
+  std::function<std::int64_t()> read_certificate_expiry = [] { return 0; };
 };
 
 struct UplinkConfig {

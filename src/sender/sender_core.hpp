@@ -12,6 +12,7 @@ namespace pullwire {
 
 class ConnectionGroup;
 class EndpointTable;
+class GatewayReporter;
 class LaneSet;
 class ReceiverEndpoint;
 class OutboxScheduler;
@@ -170,6 +171,7 @@ class SenderCore {
   std::unique_ptr<UrgentLanes> urgent_lanes_;
   std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
+  std::unique_ptr<GatewayReporter> reporter_;
   std::size_t next_endpoint_index_ = 0;
   /// Of the bursts on the uplinks.
   PriorityShare burst_share_;

@@ -1,7 +1,7 @@
 #include "common/output.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
+#include <fmt/chrono.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -186,6 +186,26 @@ std::string format_size(double bytes) {
 
 std::string format_seconds(double seconds) {
   return seconds < 1 ? fmt::format("{:.1f} ms", seconds * 1e3) : fmt::format("{:.1f} s", seconds);
+}
+
+std::string format_age(Duration age) {
+  if (age < 2min) {
+    return fmt::format("{} s", std::max<Duration>(age, 0s) / 1s);
+  }
+  if (age < 2h) {
+    return fmt::format("{} min", age / 1min);
+  }
+  return age < 48h ? fmt::format("{} h", age / 1h) : fmt::format("{} d", age / 24h);
+}
+
+std::string format_time(SystemTime time) {
+  const std::int64_t nanoseconds = std::max<std::int64_t>(time.time_since_epoch().count(), 0);
+  return fmt::format("{:%FT%T}.{:06}Z", fmt::gmtime(nanoseconds / 1'000'000'000),
+                     nanoseconds / 1000 % 1'000'000);
+}
+
+Json convert_time(std::optional<SystemTime> time) {
+  return time ? Json(format_time(*time)) : Json();
 }
 
 }  // namespace pullwire::tool

@@ -5,7 +5,7 @@
 #include <string>
 #include <string_view>
 
-#include "pullwire/types.hpp"
+#include "pullwire/audit.hpp"
 
 namespace pullwire::tool {
 
@@ -57,5 +57,11 @@ std::string escape_text(std::string_view text);
 std::string format_size(double bytes);
 /// Returns text such as "12.3 ms".
 std::string format_seconds(double seconds);
+/// Returns text such as "12 s", "35 min", "7 h" or "3 d".
+std::string format_age(Duration age);
+/// Returns RFC 3339 text in UTC, with microseconds.
+std::string format_time(SystemTime time);
+/// Returns that text, or null.
+Json convert_time(std::optional<SystemTime> time);
 
 }  // namespace pullwire::tool

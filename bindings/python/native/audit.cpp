@@ -4,11 +4,6 @@
 namespace pullwire::python {
 namespace {
 
-std::optional<double> convert_time(std::optional<SystemTime> time) {
-  return time ? std::optional(std::chrono::duration<double>(time->time_since_epoch()).count())
-              : std::nullopt;
-}
-
 py::tuple read_log(const std::filesystem::path& directory, std::optional<std::string> sender_name,
                    std::optional<std::uint64_t> tag) {
   py::list records;

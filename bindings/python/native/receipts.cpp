@@ -83,9 +83,7 @@ std::exception_ptr& get_pending_interrupt() {
 /// Takes the `result` of a call that has used a store on this thread.
 template <typename Return>
 Return propagate_interrupt(Return result) {
-  if (get_pending_interrupt()) {
-    std::rethrow_exception(std::exchange(get_pending_interrupt(), nullptr));
-  }
+  throw_pending_interrupt();
   return result;
 }
 
@@ -222,12 +220,17 @@ void import_receipts(const py::object& store, const py::iterable& receipts) {
 }
 
 std::uint64_t purge_sender(const py::object& store, const std::string& sender_name) {
-  const std::shared_ptr<ReceiptStore> opened = open_receipts(store);
-  return get_value(
-      propagate_interrupt(call_without_gil([&] { return purge_receipts(*opened, sender_name); })));
+  return get_value(call_with_store(
+      store, [&](ReceiptStore& opened) { return purge_receipts(opened, sender_name); }));
 }
 
 }  // namespace
+
+void throw_pending_interrupt() {
+  if (get_pending_interrupt()) {
+    std::rethrow_exception(std::exchange(get_pending_interrupt(), nullptr));
+  }
+}
 
 std::string read_buffer(const py::handle& value, const std::string& name) {
   if (PyObject_CheckBuffer(value.ptr()) == 0) {

@@ -174,6 +174,7 @@ PYBIND11_MODULE(_native, module) {
   module.def("has_unfinished_callbacks", has_unfinished_callbacks);
   bind_pollable_flag(module);
   bind_audit(module);
+  bind_fleet(module);
   bind_batch_iterator(module);
   bind_sender(module);
   bind_receipts(module);

@@ -24,6 +24,7 @@ using py::literals::operator""_a;
 using Timeout = std::optional<double>;
 
 void bind_audit(py::module_& module);
+void bind_fleet(py::module_& module);
 void guard_sqlite_module();
 void bind_batch_iterator(py::module_& module);
 void bind_pollable_flag(py::module_& module);
@@ -130,6 +131,11 @@ std::shared_ptr<Endpoint> share_endpoint(Endpoint endpoint) {
 LogCallback make_log_callback(int descriptor);
 KeyLogCallback make_key_log_callback(std::optional<int> descriptor);
 
+/// Returns seconds since 1970.
+inline std::optional<double> convert_time(std::optional<SystemTime> time) {
+  return time ? std::optional(std::chrono::duration<double>(time->time_since_epoch()).count())
+              : std::nullopt;
+}
 py::bytes convert_id(const UniqueId& id);
 UniqueId read_id(const py::handle& id);
 py::object convert_id(const MessageId& id);
@@ -178,8 +184,19 @@ void bind_endpoint_methods(py::class_<Endpoint, std::shared_ptr<Endpoint>>& type
 std::shared_ptr<py::object> share_object(py::object object);
 /// `receipts` is None for memory, a directory's path, or a pullwire.ReceiptStore.
 std::shared_ptr<ReceiptStore> open_receipts(const py::object& receipts);
+/// Throws the KeyboardInterrupt or SystemExit that a Python store has raised on this thread.
+void throw_pending_interrupt();
+/// Returns `function(store)`, which runs without the GIL. `receipts` is as for `open_receipts`.
+auto call_with_store(const py::object& receipts, const auto& function) {
+  const std::shared_ptr<ReceiptStore> store = open_receipts(receipts);
+  auto result = call_without_gil([&] { return function(*store); });
+  throw_pending_interrupt();
+  return result;
+}
 /// `audit` is a pullwire.AuditOptions or None.
 AuditOptions read_audit_options(const py::handle& audit);
+/// `member` is a pullwire.MemberOptions or None.
+MemberOptions read_member_options(const py::handle& member);
 /// Leaves `receipts` empty.
 ReceiverOptions make_receiver_options(const Credentials& credentials,
                                       const std::vector<std::string>& listen,

@@ -410,3 +410,47 @@ class AuditGap:
     cause: str
     begin_time: float | None
     end_time: float | None
+
+
+@dataclass(frozen=True)
+class MemberOptions:
+    """How a receiver joins the member list of a group when it opens. See pullwire/receiver.hpp."""
+
+    group_name: str
+    addresses: Sequence[str] = ()
+    weight: int = 1
+
+
+@dataclass(frozen=True)
+class MemberStatus:
+    """A listed member, and what it has last reported. `report_time` is in seconds since 1970."""
+
+    group_name: str
+    name: str
+    addresses: list[str]
+    weight: int
+    connection_count: int
+    report_time: float | None
+
+    @property
+    def drained(self) -> bool:
+        """Whether it is draining and carries nothing, so that it can be stopped."""
+        return self.weight == 0 and self.connection_count == 0
+
+
+@dataclass(frozen=True)
+class GatewayStatus:
+    """The latest report of one outbox; see pullwire/fleet.hpp. Times are seconds since 1970."""
+
+    sender_name: str
+    outbox_name: bytes
+    receiver_name: str
+    online: bool
+    last_contact_time: float
+    lag: float
+    pending_messages: int
+    pending_bytes: int
+    oldest_acceptance_time: float | None
+    last_stored_tag: int | None
+    version: str
+    certificate_expiry_time: float | None

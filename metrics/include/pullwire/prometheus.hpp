@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "pullwire/receipts.hpp"
 #include "pullwire/statistics.hpp"
 
 namespace pullwire {
@@ -23,5 +24,9 @@ PULLWIRE_API std::shared_ptr<prometheus::Collectable> make_sender_collector(
 /// For per-peer series, `get_statistics` must include the connections.
 PULLWIRE_API std::shared_ptr<prometheus::Collectable> make_receiver_collector(
     std::function<ReceiverStatistics()> get_statistics, const MetricsOptions& options = {});
+/// Each scrape reads the gateways and the members of a shared `store`, so one collector serves a
+/// whole database. The `max_peers` gateways that are furthest behind get their own series.
+PULLWIRE_API std::shared_ptr<prometheus::Collectable> make_fleet_collector(
+    std::shared_ptr<ReceiptStore> store, const MetricsOptions& options = {});
 
 }  // namespace pullwire

@@ -109,6 +109,13 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   return resources;
 }
 
+SenderConfig bind_certificate_expiry(SenderConfig config, const OpenSslEngine& engine) {
+  config.read_certificate_expiry = [&engine] {
+    return engine.get_credentials().context()->get_expiry_time();
+  };
+  return config;
+}
+
 }  // namespace
 
 Result<std::shared_ptr<SenderRuntime>> SenderRuntime::open(SenderOptions options) {
@@ -165,7 +172,8 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)),
-      core_(std::move(resources.config), random_, handshakes_, &resolver_),
+      core_(bind_certificate_expiry(std::move(resources.config), engine_), random_, handshakes_,
+            &resolver_),
       poller_(std::move(resources.poller)),
       uplinks_(core_, poller_, logger_, options.udp_only),
       repair_time_(make_deadline(kJournalCheckInterval)),

@@ -52,6 +52,11 @@ class SenderConnection {
   AttachedConnection* find_attachment() const {
     return attachment_ ? attachment_->connection : nullptr;
   }
+  /// Null unless it is attached, and has applied the reply.
+  const AttachReply* find_applied_reply() const {
+    return find_attachment() != nullptr && state_ != State::attaching ? &*attachment_->reply
+                                                                      : nullptr;
+  }
 
   /// For a group, at regular intervals. Returns whether `check_wait` and a next sample are needed.
   bool sample_wait(Instant now);

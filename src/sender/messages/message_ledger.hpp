@@ -30,6 +30,7 @@ class MessageLedger {
   const BacklogMeter& get_backlog_meter() const { return meter_; }
   void set_input_backlog(Instant now, const InputBacklog& input) { meter_.set_input(now, input); }
   const std::optional<UniqueId>& get_store_id() const { return store_id_; }
+  std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
 
   Status check_capacity(std::uint64_t size);
   Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options,

@@ -83,6 +83,7 @@ class AttachHistory {
 
   /// The record is opaque here, and empty for a connection outside a group.
   const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
+  const std::string& get_group_name() const { return group_name_; }
   void join_group(Instant now, std::string group_name, std::vector<std::byte> record);
   /// After an empty `record`, no later start takes the connection for that of a removed member.
   void store_group_record(Instant now, std::vector<std::byte> record);

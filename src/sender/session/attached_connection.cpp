@@ -244,6 +244,15 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
           .backlog = take_backlog_report(now, limiter)};
 }
 
+bool AttachedConnection::write_report(Instant now, ByteWriter& writer) const {
+  if (!is_report_due() ||
+      writer.get_remaining() < kMaxFramePrefixSize + 2 * kMaxVarintSize + report_.size()) {
+    return false;
+  }
+  write_frame(writer, GatewayReportFrame{get_id(), now - report_time_, report_});
+  return true;
+}
+
 bool AttachedConnection::is_waiting_list_due() const {
   if (window_.is_open || !can_send()) {
     return false;

@@ -88,6 +88,15 @@ class AttachedConnection {
   ConnectionStatusFrame make_status(Instant now, Limiter session_limiter);
   bool are_cancellations_due() const { return queue_.has_unsent_cancellations() && can_send(); }
   void write_cancellations(ByteWriter& writer) { queue_.write_cancel_frames(writer, get_id()); }
+  /// Takes an encoded GatewayReport, which replaces one that was not sent.
+  void queue_report(Instant now, std::vector<std::byte> bytes) {
+    report_ = std::move(bytes);
+    report_time_ = now;
+  }
+  bool is_report_due() const { return !report_.empty(); }
+  /// Returns whether the report has fit. It stays due until `clear_report`.
+  bool write_report(Instant now, ByteWriter& writer) const;
+  void clear_report() { report_.clear(); }
   bool is_waiting_list_due() const;
   /// Writes as much of the list as fits.
   void write_waiting_list(ByteWriter& writer);
@@ -117,6 +126,8 @@ class AttachedConnection {
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
   MemberListAssembler member_lists_;
+  std::vector<std::byte> report_;
+  Instant report_time_;
   OutcomeSyncTracker sync_tracker_;
   /// Scratch storage of `write_data_frames`.
   std::vector<std::uint64_t> finished_sequences_;

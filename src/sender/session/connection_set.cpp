@@ -144,11 +144,21 @@ bool ConnectionSet::has_due_frames() const {
          std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
          std::ranges::any_of(connections_, [](const auto& connection) {
            return connection->is_waiting_list_due() || connection->are_cancellations_due() ||
-                  connection->is_status_due() || connection->get_member_lists().is_ack_due();
+                  connection->is_status_due() || connection->is_report_due() ||
+                  connection->get_member_lists().is_ack_due();
          });
 }
 
-void ConnectionSet::write_due_frames(ByteWriter& writer) {
+AttachedConnection* ConnectionSet::write_report(Instant now, ByteWriter& writer) const {
+  const auto found = std::ranges::find_if(
+      connections_, [&](const auto& connection) { return connection->write_report(now, writer); });
+  return found == connections_.end() ? nullptr : found->get();
+}
+
+void ConnectionSet::write_due_frames(Instant now, ByteWriter& writer) {
+  if (AttachedConnection* connection = write_report(now, writer)) {
+    connection->clear_report();
+  }
   for (; !due_detaches_.empty() && get_max_size(due_detaches_.back()) <= writer.get_remaining();
        due_detaches_.pop_back()) {
     write_frame(writer, due_detaches_.back());

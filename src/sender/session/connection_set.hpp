@@ -59,8 +59,10 @@ class ConnectionSet final : public PacketObserver {
   /// `has_due_frames` holds until each connection has been written.
   void write_statuses(Instant now, ByteWriter& writer, Limiter session_limiter, bool starts_round);
   bool has_due_frames() const;
-  /// Writes the due detach, attach and waiting frames that fit.
-  void write_due_frames(ByteWriter& writer);
+  /// Writes the due frames that fit.
+  void write_due_frames(Instant now, ByteWriter& writer);
+  /// Writes the first due report that fits, and returns its connection or null.
+  AttachedConnection* write_report(Instant now, ByteWriter& writer) const;
   /// Makes the requests due again that the receiver may have missed. They can fill many
   /// packets, so a loss must not cause this call: those packets would cause the next loss.
   void repeat_requests();

@@ -152,7 +152,7 @@ void ControlTransmitter::send_due_frames(Instant now, TransmitQueue& output) {
   while (path != nullptr && (writer_.is_status_due() || state_.connections.has_due_frames())) {
     PacketBuilder builder = writer_.start_packet(*path, kBaseDatagramSize, output);
     writer_.write_status(now, builder.get_writer());
-    state_.connections.write_due_frames(builder.get_writer());
+    state_.connections.write_due_frames(now, builder.get_writer());
     writer_.finish_packet(now, *path, builder);
   }
 }
@@ -187,6 +187,7 @@ void ControlTransmitter::send_close(Instant now, const Error& error, TransmitQue
       PacketBuilder builder = writer_.start_packet(*path, kBaseDatagramSize, output);
       writer_.write_status(now, builder.get_writer());
       write_frame(builder.get_writer(), CloseFrame{.error = error});
+      state_.connections.write_report(now, builder.get_writer());
       writer_.finish_packet(now, *path, builder);
     }
   }

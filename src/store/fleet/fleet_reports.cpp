@@ -46,16 +46,17 @@ RowRange make_sender_range(const std::string& sender_name) {
   return make_prefix_range(make_sender_key(RowKind::gateway, sender_name), kRowsPerPage);
 }
 
-/// Returns the keys of the rows that a further outbox of their sender displaces.
-std::vector<std::string> select_obsolete_keys(const std::vector<StoredRow>& rows, WallTime now) {
+/// Returns the keys of the `rows` that `new_count` further outboxes of their sender displace.
+std::vector<std::string> select_obsolete_keys(const std::vector<StoredRow>& rows,
+                                              std::size_t new_count, WallTime now) {
   std::vector<StoredGateway> outboxes;
   append_gateways(rows, outboxes);
   std::ranges::sort(outboxes, std::greater(),
                     [](const StoredGateway& outbox) { return outbox.row.contact_time; });
   std::vector<std::string> keys;
-  std::size_t kept_count = 0;
+  std::size_t kept_count = new_count;
   for (const StoredGateway& outbox : outboxes) {
-    if (is_replaced(outbox, outboxes, now) || ++kept_count >= kMaxReportedOutboxCount) {
+    if (is_replaced(outbox, outboxes, now) || ++kept_count > kMaxReportedOutboxCount) {
       keys.push_back(outbox.key);
     }
   }
@@ -76,6 +77,29 @@ void apply_update(const GatewayUpdate& update, WallTime now, CachedRow& cached) 
   row.first_contact_time = std::min(first_time, row.contact_time);
 }
 
+/// `new_counts` has the number of new outboxes of each sender name.
+Status delete_obsolete_rows(ReceiptTransaction& transaction, RowCache& cache,
+                            const std::map<std::string, std::size_t>& new_counts, WallTime now) {
+  std::vector<RowRange> ranges;
+  std::ranges::transform(new_counts, std::back_inserter(ranges),
+                         [](const auto& entry) { return make_sender_range(entry.first); });
+  const auto listed = list_ranges(transaction, ranges);
+  if (!listed) {
+    return listed.error();
+  }
+  auto rows = listed->begin();
+  for (const auto& [sender_name, new_count] : new_counts) {
+    for (const std::string& key : select_obsolete_keys(*rows, new_count, now)) {
+      CachedRow& obsolete = cache.add_row(*std::ranges::find(*rows, key, &StoredRow::key));
+      if (!obsolete.is_changed) {
+        obsolete.delete_content();
+      }
+    }
+    ++rows;
+  }
+  return {};
+}
+
 Status apply_operation(const FleetOperation& operation, ReceiptTransaction& transaction,
                        RowCache& cache) {
   std::vector<CachedRow*> rows;
@@ -93,26 +117,14 @@ Status apply_operation(const FleetOperation& operation, ReceiptTransaction& tran
   if (load != nullptr) {
     load->change_content<MemberLoadRow>() = *operation.load;
   }
-  std::vector<RowRange> ranges;
+  std::map<std::string, std::size_t> new_counts;
   for (std::size_t index = 0; index < rows.size(); ++index) {
     if (rows[index]->version == 0) {
-      ranges.push_back(make_sender_range(operation.gateways[index].sender_name));
+      ++new_counts[operation.gateways[index].sender_name];
     }
     apply_update(operation.gateways[index], operation.time, *rows[index]);
   }
-  const auto listed = list_ranges(transaction, ranges);
-  if (!listed) {
-    return listed.error();
-  }
-  for (const std::vector<StoredRow>& sender_rows : *listed) {
-    for (const std::string& key : select_obsolete_keys(sender_rows, operation.time)) {
-      CachedRow& obsolete = cache.add_row(*std::ranges::find(sender_rows, key, &StoredRow::key));
-      if (!obsolete.is_changed) {
-        obsolete.delete_content();
-      }
-    }
-  }
-  return {};
+  return delete_obsolete_rows(transaction, cache, new_counts, operation.time);
 }
 
 GatewayStatus make_status(const StoredGateway& gateway, WallTime now) {

@@ -125,7 +125,8 @@ Result<std::uint64_t> purge_receipts(ReceiptStore& store, const std::string& sen
   }
   std::uint64_t stream_count = 0;
   // Deleting the connection rows first fences their owners. Tag rows stay, to flag resubmissions.
-  for (const RowKind kind : {RowKind::connection, RowKind::report, RowKind::index}) {
+  for (const RowKind kind :
+       {RowKind::connection, RowKind::report, RowKind::index, RowKind::gateway}) {
     for (std::size_t row_count = kRowsPerTransaction; row_count == kRowsPerTransaction;) {
       const Result<std::size_t> deleted = delete_rows(store, kind, sender_name, stream_count);
       if (!deleted) {

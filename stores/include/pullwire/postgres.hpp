@@ -30,6 +30,10 @@ struct StoreOptions {
 /// Fails with `store_mismatch` if the database is a copy of a store, until `promote_store`.
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(const StoreOptions& options);
 
+/// As `open_receipt_store`, but neither creates nor upgrades the tables. For an operator's tool;
+/// see pullwire/fleet.hpp.
+PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_existing_store(const StoreOptions& options);
+
 /// Opens the receipt store, and a receiver whose messages are applied to the same database.
 /// `statement_timeout` also holds for the statements of `options.apply`.
 PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,

@@ -21,6 +21,10 @@ inline constexpr Duration kDefaultBusyTimeout = std::chrono::seconds(5);
 PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_receipt_store(
     const std::filesystem::path& path, Duration busy_timeout = kDefaultBusyTimeout);
 
+/// As `open_receipt_store`, but creates nothing. For an operator's tool; see pullwire/fleet.hpp.
+PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_existing_store(
+    const std::filesystem::path& path, Duration busy_timeout = kDefaultBusyTimeout);
+
 /// Opens the receipt store at `path`, and a receiver whose messages are applied to that database.
 PULLWIRE_API Result<Consumer> open_consumer(const std::filesystem::path& path,
                                             ConsumerOptions options,
