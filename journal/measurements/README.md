@@ -16,3 +16,4 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [The tail of the ledger scenarios](ledger-tail.md)
 - [Making bursts and crashes valid runs](valid-runs.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
+- [The full rate on several machines, with lanes](full-rate-with-lanes.md)
