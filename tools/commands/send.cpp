@@ -42,6 +42,8 @@ class SendCommand final : public Command {
                   "Files, directories, or - for standard input")
         .is_positional = true;
     settings_.sender.add_options(options);
+    options.add_value("group", "NAME", settings_.group_name, parse_name,
+                      "Follow this group's member list, with --to and --standby as the seeds");
     options.add_value("name", "NAME", settings_.input_name, std::identity(),
                       "The file name of standard input (default: stdin-<time>)");
     options.add_flag("raw", settings_.is_raw, "Send each file as one message, without its name");
@@ -107,6 +109,9 @@ class SendCommand final : public Command {
   void check_paths() const {
     if (settings_.paths.empty() && settings_.sender.outbox.empty()) {
       throw UsageError("nothing to send: name files, directories, or - for standard input");
+    }
+    if (!settings_.group_name.empty() && settings_.sender.outbox.empty()) {
+      throw UsageError("--group needs --outbox, which keeps the member list and the files' order");
     }
     if (settings_.is_watching && settings_.expire_after) {
       throw UsageError("--expire-after counts from the start, so it does not work with --watch");

@@ -12,6 +12,8 @@ struct SendSettings {
   MetricsSettings metrics;
   std::vector<std::filesystem::path> paths;
   std::string input_name;
+  /// Empty for a plain connection.
+  std::string group_name;
   bool is_raw = false;
   bool removes_files = false;
   bool assumes_closed = false;
