@@ -147,9 +147,8 @@ void trace_world(World& world) {
       config.deployment.outbox_name, config.deployment.max_delivery_count.value_or(0),
       to_seconds(config.scenario.duration));
   if (spec.lane_count != 0) {
-    environment.trace("lanes={} seeds={} slot_rate={} foreign_store={}", spec.lane_count,
-                      spec.count_seed_members(), config.slot_rate,
-                      config.foreign_store_receiver.has_value());
+    environment.trace("lanes={} seeds={} foreign_store={}", spec.lane_count,
+                      spec.count_seed_members(), config.foreign_store_receiver.has_value());
   }
   for (std::size_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     for (const lab::PathSpec& path : config.scenario.gateways[gateway].paths) {

@@ -77,8 +77,9 @@ bool LaneOracle::is_placed(std::uint32_t sender, std::uint32_t lane_index, const
   }
   std::vector<std::string> targets;
   bool is_preferred = true;
-  for (const std::size_t index : rank_members(list.members, hash_name(host.get_config().name),
-                                              lane_index % lanes.get_width())) {
+  const auto rankings =
+      rank_members(list.members, hash_name(host.get_config().name), lanes.get_width());
+  for (const std::size_t index : rankings[lane_index % rankings.size()]) {
     const GroupMember& member = list.members[index];
     if (member.weight != 0 && is_working(member)) {
       if (is_preferred) {

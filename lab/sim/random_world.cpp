@@ -176,7 +176,6 @@ void add_lanes(SeededSource random, WorldConfig& config) {
   spec.seed_member_count = random.draw_between(1, std::min(spec.count, 2U));
   config.receipt_mode = random.draw_choice(
       {ReceiptMode::database, ReceiptMode::transaction, ReceiptMode::transaction});
-  config.slot_rate = random.draw_choice<std::uint64_t>({10, 1000, config.slot_rate});
   // A new outbox takes the store of a seed, so a seed must have the right one.
   if (spec.count > spec.seed_member_count && random.draw_chance(0.3)) {
     config.foreign_store_receiver = spec.count - 1;

@@ -131,7 +131,7 @@ Status SenderHost::add_uplinks_and_connections() {
   instance_->member_count = config_.connections.size() - (has_removed_member_ ? 1 : 0);
   if (config_.is_group) {
     GroupConfig group{lab::kGroupName, config_.connections[0].receivers,
-                      config_.connections[0].send_buffer, config_.lane_count, config_.slot_rate};
+                      config_.connections[0].send_buffer, config_.lane_count};
     if (config_.lane_count == 0) {
       group.members.clear();
       for (std::size_t index = 0; index < instance_->member_count; ++index) {

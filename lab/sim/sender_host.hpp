@@ -23,7 +23,6 @@ struct SenderHostConfig {
   bool is_group = false;
   /// If it is not 0, `connections` are the lanes of that group, and their receivers its seeds.
   std::uint32_t lane_count = 0;
-  std::uint64_t slot_rate = GroupConfig().slot_rate;
   bool has_increasing_tags = true;
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;

@@ -69,7 +69,6 @@ World::World(WorldConfig config)
     SenderHostConfig host_config =
         make_sender_config(config_.scenario, config_.deployment, gateway);
     host_config.name = make_sender_name(get_name_index(config_, gateway));
-    host_config.slot_rate = config_.slot_rate;
     host_config.has_increasing_tags = config_.has_increasing_tags;
     senders_.emplace_back(environment_, config_.scenario, std::move(host_config), oracle_,
                           payloads_);

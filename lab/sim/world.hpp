@@ -36,8 +36,6 @@ struct WorldConfig {
   TraceLevel trace_level = TraceLevel::none;
   /// If true, each message has its own codec or none, and some are malformed.
   bool has_compression = false;
-  /// See GroupConfig::slot_rate.
-  std::uint64_t slot_rate = GroupConfig().slot_rate;
 };
 
 /// The default is an empty disk.

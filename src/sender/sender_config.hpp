@@ -106,8 +106,6 @@ struct GroupConfig {
   std::uint64_t send_buffer = 16_MiB;
   /// See GroupOptions::lane_count.
   std::uint32_t lane_count = 0;
-  /// The bytes per second that one slot of lanes takes; see LaneWidth.
-  std::uint64_t slot_rate = 2'500'000;
 };
 
 struct SendProgress {

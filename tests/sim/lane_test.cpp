@@ -91,9 +91,9 @@ class LaneTest : public WorldTest {
     }
   }
 
-  /// Raises the width to `kLaneCount`, with a `slot_rate` of 100.
+  /// Raises the width to `kLaneCount`, on links of 100 Mbit/s.
   void spread_lanes() {
-    run_load(5s);
+    run_load(5s, 4000);
     ASSERT_EQ(get_lanes().get_width(), kLaneCount);
     ASSERT_GT(collect_owners().size(), 1U);
   }
@@ -118,10 +118,10 @@ TEST_F(LaneTest, LightLoadNeedsOneOwnerAndOneStandby) {
 }
 
 TEST_F(LaneTest, WidthFollowsTheLoad) {
-  config_.slot_rate = 100;
+  config_.scenario.aggregators.link_bits_per_second = 100e6;
   start_with_members({0, 1, 2, 3, 4});
   spread_lanes();
-  world_->run_for(10s);
+  run_load(10s, 4000);
   EXPECT_EQ(count_sessions(), collect_owners().size());
   world_->run_for(3 * LaneWidth::kShrinkDelay + 1min);
   EXPECT_THAT(collect_owners(), SizeIs(1));
@@ -175,7 +175,7 @@ TEST_F(LaneTest, LaneLeavesADrainingMemberAlthoughItsPreferredOneIsDead) {
 }
 
 TEST_F(LaneTest, ListComesOnlyFromTheOwnerOfLaneZero) {
-  config_.slot_rate = 100;
+  config_.scenario.aggregators.link_bits_per_second = 100e6;
   start_with_members({0, 1, 2, 3});
   spread_lanes();
   ReceiverHost& owner = get_receiver(list_owners().front()).get_host();

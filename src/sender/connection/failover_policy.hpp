@@ -110,6 +110,8 @@ class FailoverPolicy {
                                  std::size_t index = 0) const;
   /// Starts the backoff before the next return.
   void postpone_return(Instant now);
+  /// Ends that backoff.
+  void allow_return(Instant now) { return_time_ = now; }
   /// A return has failed, or may not last. `is_receiver_slow` is for an `Action::move` and for
   /// `is_primary_slow`.
   void raise_return_backoff(bool is_receiver_slow = false);

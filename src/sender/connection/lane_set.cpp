@@ -12,7 +12,7 @@ LaneSet::LaneSet(Instant now, SenderContext& context, EndpointTable& endpoints,
       config_(config),
       store_(store),
       sender_hash_(hash_name(context.sender_name)),
-      width_(now, config.lane_count, config.slot_rate),
+      width_(config.lane_count),
       standby_(first_lane, context.random) {
   PW_CHECK(context.resolver != nullptr);
   if (Result<MemberList> list = decode_member_list(stored_list)) {
@@ -63,6 +63,8 @@ void LaneSet::rank_candidates(Instant now) {
   const auto active_count = static_cast<std::size_t>(
       std::ranges::count_if(members_, [](const auto& member) { return member.weight != 0; }));
   rankings_.assign(get_width(), {.active_count = members_.empty() ? seeds.size() : active_count});
+  const auto member_rankings = rank_members(members_, sender_hash_, get_width());
+  const auto seed_rankings = rank_members(seeds, sender_hash_, get_width());
   for (std::uint32_t slot = 0; slot < rankings_.size(); ++slot) {
     std::vector<ReceiverEndpoint*>& candidates = rankings_[slot].endpoints;
     const auto add_candidate = [&](ReceiverEndpoint* endpoint) {
@@ -70,11 +72,11 @@ void LaneSet::rank_candidates(Instant now) {
         candidates.push_back(endpoint);
       }
     };
-    for (const std::size_t index : rank_members(members_, sender_hash_, slot)) {
+    for (const std::size_t index : member_rankings[slot]) {
       add_candidate(member_endpoints_[index]);
     }
     // A stored list may name only members that are gone.
-    for (const std::size_t index : rank_members(seeds, sender_hash_, slot)) {
+    for (const std::size_t index : seed_rankings[slot]) {
       add_candidate(&endpoints_.find_or_create_endpoint(config_.members[index]));
     }
   }
@@ -134,16 +136,25 @@ Instant LaneSet::update_standby(Instant now) {
   return standby_.keep_session(now, candidates, owner == nullptr);
 }
 
+bool LaneSet::update_width(Instant now) {
+  std::uint64_t offered_size = 0;
+  std::uint64_t link_rate = 0;
+  for (const SenderConnection* connection : connections_) {
+    offered_size += connection->get_offered_size();
+    if (const SenderSession* session = connection->get_current_endpoint().get_session()) {
+      link_rate = std::max(link_rate, session->get_delays().link_rate);
+    }
+  }
+  link_rate_ = link_rate != 0 ? link_rate : link_rate_;
+  return width_.update_value(now, offered_size, link_rate_);
+}
+
 Instant LaneSet::update_state(Instant now, bool is_full_poll) {
   // Each change of an attachment causes a full poll.
   if (!is_full_poll && !has_new_list_ && now < deadline_) {
     return deadline_;
   }
-  std::uint64_t offered_size = 0;
-  for (const SenderConnection* lane : std::span(connections_).first(config_.lane_count)) {
-    offered_size += lane->get_offered_size();
-  }
-  const bool has_new_width = width_.update_value(now, offered_size);
+  const bool has_new_width = update_width(now);
   const bool has_new_list = std::exchange(has_new_list_, false);
   if (has_new_list) {
     resolve_members();
@@ -151,6 +162,12 @@ Instant LaneSet::update_state(Instant now, bool is_full_poll) {
   }
   if (has_new_list || has_new_width) {
     rank_candidates(now);
+  }
+  // A new list reaches all senders at once, so their moves keep the random delay.
+  if (has_new_width && !has_new_list) {
+    for (SenderConnection* connection : connections_) {
+      connection->allow_return(now);
+    }
   }
   deadline_ = defer_attaches() || has_new_list || has_new_width ? now : update_standby(now);
   return deadline_;

@@ -40,6 +40,8 @@ class LaneSet final : public MemberListObserver {
   void set_candidates(Instant now, std::size_t connection_index);
   /// Returns whether it has let a connection attach that had to wait.
   bool defer_attaches();
+  /// Returns whether the width has changed.
+  bool update_width(Instant now);
   Instant update_standby(Instant now);
 
   SenderContext& context_;
@@ -55,6 +57,8 @@ class LaneSet final : public MemberListObserver {
   std::vector<GroupMember> members_;
   std::vector<ReceiverEndpoint*> member_endpoints_;
   LaneWidth width_;
+  /// The highest that the lanes' members have last reported.
+  std::uint64_t link_rate_ = UINT64_MAX;
   /// By slot.
   std::vector<Ranking> rankings_;
   bool are_attaches_deferred_ = false;

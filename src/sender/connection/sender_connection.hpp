@@ -70,6 +70,8 @@ class SenderConnection {
   /// Replaces its receivers. It keeps its attachment until the rules for a return move it, even at
   /// a receiver that `ranking` lacks.
   void set_ranking(Instant now, const Ranking& ranking);
+  /// Ends the backoff before its next return.
+  void allow_return(Instant now) { policy_.allow_return(now); }
   /// While it is deferred, it starts no attach.
   void set_attach_deferred(bool is_deferred) { is_attach_deferred_ = is_deferred; }
   bool is_attach_deferred() const { return is_attach_deferred_; }
