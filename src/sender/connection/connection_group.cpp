@@ -98,6 +98,10 @@ std::vector<std::string> ConnectionGroup::take_stored_names() {
   return names;
 }
 
+std::size_t ConnectionGroup::find_member(std::uint64_t key) const {
+  return choose_member(members_, sender_hash_, key);
+}
+
 std::optional<std::size_t> ConnectionGroup::find_shortest_queue(
     const std::function<bool(std::size_t)>& is_eligible) {
   std::optional<std::size_t> best_index;

@@ -41,9 +41,7 @@ class ConnectionGroup {
   /// Counts the connections that take keys.
   std::size_t count_members() const { return members_.size(); }
   /// These two return an index into `connections`.
-  std::size_t find_member(std::uint64_t key) const {
-    return choose_member(members_, sender_hash_, key);
-  }
+  std::size_t find_member(std::uint64_t key) const;
   std::optional<std::size_t> find_shortest_queue(
       const std::function<bool(std::size_t)>& is_eligible);
   /// Returns false while a recovered message of another connection may have `key`.
