@@ -21,7 +21,7 @@ TIDY_SOURCES = $(CPP_SOURCES)
 CGO_SOURCES = bindings/go/%
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
-.PHONY: build test test-fast demo fuzz lint lint-changed format package clean configure
+.PHONY: build test test-fast demo fuzz lint lint-changed format package package-arm64 clean configure
 .NOTPARALLEL:
 
 build: configure
@@ -68,9 +68,20 @@ format: install-lint-packages
 	@gofmt -w $(GO_FILES)
 
 package: install-deb-packages configure
-	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire_installables pullwire_java
+	cmake --build --preset $(PRESET) --parallel $(JOBS) \
+	  --target pullwire_installables pullwire_java pullwire_python
+	rm -rf dist/*pullwire* bindings/python/build
 	cpack --config build/$(PRESET)/CPackConfig.cmake -B dist
 	cmake --install build/$(PRESET) --component java --prefix $(CURDIR)/dist
+	strip -o build/$(PRESET)/wheel-extension.so build/$(PRESET)/python/pullwire/_native*.so
+	PULLWIRE_EXTENSION=$(CURDIR)/build/$(PRESET)/wheel-extension.so /usr/bin/python3 \
+	  -m pip wheel --quiet --no-build-isolation --no-index --wheel-dir dist ./bindings/python
+
+package-arm64: install-arm64-packages
+	scripts/create-sysroot.sh
+	$(MAKE) build PRESET=arm64
+	rm -rf dist/arm64
+	cpack --config build/arm64/CPackConfig.cmake -B dist/arm64
 
 clean:
 	rm -rf build dist

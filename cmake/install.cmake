@@ -1,5 +1,6 @@
-# Rules for `cmake --install` and the Debian package.
+# Rules for `cmake --install`. Each of the components runtime, development and command is a package.
 include(CMakePackageConfigHelpers)
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 set(package_directory ${CMAKE_INSTALL_LIBDIR}/cmake/pullwire)
 
 # Builds what is installed, without the tests, the lab and the examples.
@@ -11,6 +12,7 @@ function(install_component name)
   list(GET ARGV -1 target_name)
   add_dependencies(pullwire_installables pullwire_${target_name})
   install(TARGETS pullwire_${target_name} EXPORT pullwire-${name}
+          LIBRARY COMPONENT runtime NAMELINK_COMPONENT development
           INCLUDES DESTINATION ${CMAKE_INSTALL_INCLUDEDIR})
   install(EXPORT pullwire-${name} NAMESPACE pullwire:: DESTINATION ${package_directory}
           FILE pullwire_${name}.cmake)
@@ -23,10 +25,16 @@ if(PULLWIRE_BUILD_STORES)
   install_component(sqlite)
   install_component(postgres postgres_shared)
   install(DIRECTORY stores/include/ TYPE INCLUDE)
+  install(DIRECTORY bindings/go/ DESTINATION ${CMAKE_INSTALL_DATADIR}/gocode/src/pullwire
+          FILES_MATCHING PATTERN go.mod PATTERN *.go PATTERN *.c PATTERN *.h PATTERN *_test.go EXCLUDE)
 endif()
 if(PULLWIRE_BUILD_TOOLS)
   install_component(prometheus)
   install(DIRECTORY metrics/include/ TYPE INCLUDE)
+endif()
+
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME command)
+if(PULLWIRE_BUILD_TOOLS)
   add_dependencies(pullwire_installables pullwire_command)
   install(TARGETS pullwire_command)
   install(DIRECTORY tools/systemd/ DESTINATION lib/systemd/system FILES_MATCHING PATTERN *.service)
@@ -34,12 +42,10 @@ if(PULLWIRE_BUILD_TOOLS)
   install(DIRECTORY tools/systemd/ DESTINATION ${CMAKE_INSTALL_DATADIR}/pullwire
           FILES_MATCHING PATTERN *.toml)
   install(DIRECTORY tools/prometheus tools/wireshark DESTINATION ${CMAKE_INSTALL_DATADIR}/pullwire)
-  set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA postinst prerm postrm)
-  list(TRANSFORM CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA PREPEND ${PROJECT_SOURCE_DIR}/cmake/)
 endif()
 install(DIRECTORY docs/ TYPE DOC)
-install(FILES cmake/copyright TYPE DOC)
 
+set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME development)
 configure_file(cmake/pullwire-config.cmake.in pullwire-config.cmake @ONLY)
 write_basic_package_version_file(pullwire-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/pullwire-config.cmake
@@ -60,16 +66,4 @@ foreach(name IN LISTS pkg_config_names)
   install(FILES ${PROJECT_BINARY_DIR}/${name}.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 endforeach()
 
-set(CPACK_GENERATOR DEB)
-set(CPACK_STRIP_FILES ON)
-set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
-set(CPACK_DEBIAN_PACKAGE_MAINTAINER "The pullwire developers")
-set(CPACK_DEBIAN_PACKAGE_SECTION net)
-set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_GENERATE_SHLIBS ON)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS
-    "libfmt-dev, libipsec-mb-dev, libisal-dev, liblz4-dev, libmnl-dev, libpq-dev, libsqlite3-dev, \
-libzstd-dev, libssl-dev, prometheus-cpp-dev")
-set(CPACK_PACKAGE_DESCRIPTION
-    "The shared and static libraries, the C++ and C headers, and the pullwire command.")
-include(CPack)
+include(${CMAKE_CURRENT_LIST_DIR}/packages.cmake)
