@@ -55,3 +55,34 @@ shutdown hook, whose `close` waits for the callback. The library has no hook of 
 
 The series were built inside the prometheus-cpp collector. They moved into the library, with a text formatter that a test compares with prometheus-cpp's, so that Java and Go
 neither copy them nor link that dependency.
+
+## Speed
+
+`benchmarks/compare_interfaces.py` on a quiet machine, three runs of 3 s, as a share of the C++ rate, before the pacer and the reserved buffer:
+
+| Size | Sending | Receiving | The consumer |
+| --- | --- | --- | --- |
+| 2 KiB | 62, 50, 46% | 77, 81, 115% | 61, 62, 66% |
+| 1 MiB | 104 to 126% | 85 to 103% | 76, 89, 58% |
+
+[bindings.md](../docs/bindings.md#speed) has the current figures. The experiments below ran on 32 cores with a load average of 35 to 100, so only large differences count.
+
+**Sending.** Four threads share the sender's lock, against two in the C++ program, and the less loaded the machine was, the smaller the polls became: in one run the polling and the
+callback thread took 3.2 µs for each message, and 1.4 µs with a pause between polls. `PollPacer` pauses for the rest of a millisecond once it has had 64 completions.
+
+| Alternating runs of 6 s, messages/s | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| Without the pacer | 141,000 | 151,000 | 147,000 |
+| With it | 186,000 | 185,000 | 145,000 |
+| C++ | 215,000 | 203,000 | 214,000 |
+
+**The consumer.** A batch of 512 messages of 2 KiB took about 23 ms: 16 in pgjdbc's `executeBatch`, 2.5 to 4 in the commit, 1.3 for copying the payloads into a fresh heap, 1.7 in the
+consumer's two scripts, and 1 between threads. So the binding can gain little. Short runs mostly measure the JIT compiler: the rate was 12,000/s for the first 1.5 s and 18,000 to 24,000
+later, beside 25,000 in C++. One run of 20 s gave 75% of C++.
+
+| Tried in the application's function | Result |
+| --- | --- |
+| One `INSERT ... SELECT FROM unnest(?, ?, ?)` for each batch | Half the JVM's CPU time and 8% more at 2 KiB, but 13% less at 1 MiB |
+| The same in groups of 32 rows, as `insert_row` does | 17,900/s against 18,100 |
+| No `reWriteBatchedInserts` | 6 to 8% less at 2 KiB; the same at 1 MiB |
+| `-Xmn16m`, against page faults in the young generation | 11% less, so that guess was wrong |

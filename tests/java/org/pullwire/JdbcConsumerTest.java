@@ -252,8 +252,13 @@ class JdbcConsumerTest extends EndpointCase {
       assertTrue(fleet.listMembers().get(1).isDrained());
       fleet.removeMember("ledger", "agg2");
       assertEquals(1, fleet.listMembers().size());
+      waitUntil(() -> !fleet.listGateways().isEmpty());
+      GatewayStatus gateway = fleet.listGateways().get(0);
+      assertEquals(List.of("gateway", "main", "agg1", true), List.of(
+          gateway.senderName(), gateway.outboxName(), gateway.receiverName(), gateway.online()));
+      assertTrue(gateway.certificateExpiryTime().orElseThrow().isAfter(gateway.lastContactTime()));
       assertEquals(0, fleet.forgetGateway("unknown"));
-      fleet.listGateways();
+      assertEquals(1, fleet.forgetGateway("gateway", "main"));
     }
     assertFails(ErrorCode.CLOSED, fleet::listMembers);
     fleet.close();

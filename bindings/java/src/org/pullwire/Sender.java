@@ -205,22 +205,31 @@ public final class Sender extends Endpoint {
     }
   }
 
-  private void pollOutput() {
+  /** Returns the number of completions. */
+  private int pollOutput() {
     synchronized (pollLock) {
-      if (!progress.isClosed()) {
-        completions.dispatchCompletions(handle.call(Native::pollCompletions));
-        progress.applyEvents(events.dispatchEvents(() -> handle.call(Native::pollSenderEvents)));
+      if (progress.isClosed()) {
+        return 0;
       }
+      long[] pointers = handle.call(Native::pollCompletions);
+      completions.dispatchCompletions(pointers);
+      progress.applyEvents(events.dispatchEvents(() -> handle.call(Native::pollSenderEvents)));
+      return pointers.length;
     }
   }
 
   /** This thread runs no callback, so a handler that blocks does not delay the sends. */
   private void pollUntilClosed(int descriptor) {
+    PollPacer pacer = new PollPacer();
     while (!progress.isClosed()) {
       try {
         // If the close frees the descriptor meanwhile, this wait only ends early or late.
         Native.waitUntilReadable(descriptor, POLL_TIMEOUT_MILLISECONDS);
-        pollOutput();
+        int completionCount = pollOutput();
+        // The syncs of a directory already batch its completions, and `send` waits for this thread.
+        if (!isDurable) {
+          pacer.pauseIfBusy(completionCount);
+        }
       } catch (Throwable failure) {
         Log.writeFailure("cannot poll the sender", failure);
       }
