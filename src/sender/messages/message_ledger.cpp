@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "sender/connection/group_routing.hpp"
 #include "store/log/crc32c.hpp"
 #include "wire/headers.hpp"
 #include "wire/stream_id.hpp"
@@ -49,6 +50,19 @@ StreamId derive_stream_id(StreamId id, std::uint64_t key) {
   return std::bit_cast<StreamId>(words);
 }
 
+/// An urgent lane may be opened long after the start. By then a revert may have made the random
+/// source repeat an id of another connection, so the lane's id follows from that of the start.
+StreamId choose_first_stream_id(const SenderContext& context, const std::string& name) {
+  if (get_connection_priority(name) == Priority::normal) {
+    return draw_stream_id(context.random);
+  }
+  auto words = std::bit_cast<std::array<std::uint64_t, 2>>(context.instance_id);
+  for (std::uint64_t& word : words) {
+    word ^= hash_name(name);
+  }
+  return make_stream_id(std::bit_cast<UniqueId>(words));
+}
+
 void append_id(std::vector<StreamRange>& ranges, const MessageId& id) {
   if (ranges.empty() || ranges.back().stream_id != id.stream_id ||
       ranges.back().sequences.end != id.sequence) {
@@ -81,7 +95,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   queue_.set_unordered_end(recovered.unordered_end);
   queue_.set_accepted_sequence(recovered.next_sequence);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
-  streams_.push_back({draw_stream_id(context.random), recovered.next_sequence});
+  streams_.push_back({choose_first_stream_id(context, name_), recovered.next_sequence});
   for (const StreamStart& stream : streams_) {
     queue_.mark_stream_start(stream.first_sequence);
   }
