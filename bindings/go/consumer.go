@@ -46,7 +46,6 @@ type ConsumerOptions struct {
 // Consumer is a receiver that applies each message to a PostgreSQL database exactly once.
 type Consumer struct {
 	receiver *Receiver
-	db       *sql.DB
 	options  ConsumerOptions
 }
 
@@ -62,7 +61,7 @@ func OpenConsumer(db *sql.DB, options ConsumerOptions) (*Consumer, error) {
 	var a arena
 	defer a.free()
 	receiver := newReceiver(&options.Receiver)
-	consumer := &Consumer{receiver, db, options}
+	consumer := &Consumer{receiver, options}
 	nativeOptions := C.pullwire_consumer_options{
 		struct_size:    C.sizeof_pullwire_consumer_options,
 		receiver:       a.copyReceiverOptions(&options.Receiver, receiver.callbacks),
@@ -70,14 +69,14 @@ func OpenConsumer(db *sql.DB, options ConsumerOptions) (*Consumer, error) {
 		max_batch_size: C.size_t(a.checkCount("MaxBatchSize", options.MaxBatchSize)),
 	}
 	nativeOptions.schema, nativeOptions.schema_count = a.copyStrings(options.Schema)
-	driver := C.pullwire_sql_driver{
-		struct_size:       C.sizeof_pullwire_sql_driver,
+	driver := C.bridge_driver{
 		statement_timeout: C.int64_t(a.checkSize("StatementTimeout", int64(options.StatementTimeout))),
 		takeover_timeout:  C.int64_t(a.checkSize("TakeoverTimeout", int64(options.TakeoverTimeout))),
 	}
 	target := registerTarget(consumer)
 	var native *C.pullwire_consumer
 	err := a.call(func(e *C.pullwire_error) C.pullwire_status {
+		driver.target = registerTarget(db)
 		return C.bridge_open_consumer(driver, nativeOptions, target, &native, e)
 	})
 	if err != nil {

@@ -61,18 +61,37 @@ static void forward_failure(void* target, const pullwire_message* message, pullw
                         (char*)error_message);
 }
 
-pullwire_status bridge_open_consumer(pullwire_sql_driver driver, pullwire_consumer_options options,
+static void forward_release(void* target) {
+  pullwireReleaseDriver((uintptr_t)target);
+}
+
+static pullwire_sql_driver make_driver(bridge_driver source) {
+  return (pullwire_sql_driver){.struct_size = sizeof(pullwire_sql_driver),
+                               .context = (void*)source.target,
+                               .statement_timeout = source.statement_timeout,
+                               .takeover_timeout = source.takeover_timeout,
+                               .open = forward_open,
+                               .execute = forward_execute,
+                               .query = forward_query,
+                               .begin = forward_begin,
+                               .commit = forward_commit,
+                               .rollback = forward_rollback,
+                               .abort = forward_abort,
+                               .close = forward_close,
+                               .release = forward_release};
+}
+
+pullwire_status bridge_open_store(bridge_driver source, pullwire_receipt_store** store,
+                                  pullwire_error* error) {
+  const pullwire_sql_driver driver = make_driver(source);
+  return pullwire_copy_error(pullwire_postgres_open_driver_receipt_store(&driver, store), error);
+}
+
+pullwire_status bridge_open_consumer(bridge_driver source, pullwire_consumer_options options,
                                      uintptr_t target, pullwire_consumer** consumer,
                                      pullwire_error* error) {
-  driver.context = options.context = (void*)target;
-  driver.open = forward_open;
-  driver.execute = forward_execute;
-  driver.query = forward_query;
-  driver.begin = forward_begin;
-  driver.commit = forward_commit;
-  driver.rollback = forward_rollback;
-  driver.abort = forward_abort;
-  driver.close = forward_close;
+  const pullwire_sql_driver driver = make_driver(source);
+  options.context = (void*)target;
   options.apply = forward_apply;
   options.handle_event = forward_event;
   options.handle_failure = forward_failure;
@@ -83,11 +102,4 @@ pullwire_status bridge_open_consumer(pullwire_sql_driver driver, pullwire_consum
 pullwire_status bridge_close_consumer(pullwire_consumer* consumer, int64_t timeout,
                                       pullwire_error* error) {
   return pullwire_copy_error(pullwire_consumer_close(consumer, timeout), error);
-}
-
-pullwire_status bridge_open_postgres_store(const char* connection_string,
-                                           pullwire_receipt_store** store, pullwire_error* error) {
-  const pullwire_postgres_options options = {.struct_size = sizeof options,
-                                             .connection_string = connection_string};
-  return pullwire_copy_error(pullwire_postgres_open_receipt_store(&options, store), error);
 }

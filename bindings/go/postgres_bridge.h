@@ -12,13 +12,20 @@ typedef enum bridge_transaction_step {
   BRIDGE_ROLLBACK
 } bridge_transaction_step;
 
-/* Adds the callbacks to `driver` and `options`. */
-pullwire_status bridge_open_consumer(pullwire_sql_driver driver, pullwire_consumer_options options,
+typedef struct bridge_driver {
+  /* That of the pool. */
+  uintptr_t target;
+  int64_t statement_timeout;
+  int64_t takeover_timeout;
+} bridge_driver;
+
+pullwire_status bridge_open_store(bridge_driver source, pullwire_receipt_store** store,
+                                  pullwire_error* error);
+/* Adds the callbacks to `options`. */
+pullwire_status bridge_open_consumer(bridge_driver source, pullwire_consumer_options options,
                                      uintptr_t target, pullwire_consumer** consumer,
                                      pullwire_error* error);
 pullwire_status bridge_close_consumer(pullwire_consumer* consumer, int64_t timeout,
                                       pullwire_error* error);
-pullwire_status bridge_open_postgres_store(const char* connection_string,
-                                           pullwire_receipt_store** store, pullwire_error* error);
 
 #endif /* PULLWIRE_GO_POSTGRES_BRIDGE_H */

@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"context"
+	"database/sql"
 	"io"
 	"time"
 )
@@ -19,7 +20,7 @@ type ReceiverOptions struct {
 	// database, a consumed message does not come again after a restart. ReceiptDatabase is as for
 	// [OpenStore], and several receivers can share it.
 	ReceiptDirectory string
-	ReceiptDatabase  string
+	ReceiptDatabase  *sql.DB
 	ReceiptsInMemory bool
 	// Member makes the receiver join the member list of a group. It needs a database.
 	Member MemberOptions
@@ -77,7 +78,7 @@ type MemberOptions struct {
 }
 
 func (options *ReceiverOptions) countReceiptStores() (count int) {
-	for _, isSet := range []bool{options.ReceiptDirectory != "", options.ReceiptDatabase != "", options.ReceiptsInMemory} {
+	for _, isSet := range []bool{options.ReceiptDirectory != "", options.ReceiptDatabase != nil, options.ReceiptsInMemory} {
 		if isSet {
 			count++
 		}
@@ -169,13 +170,13 @@ func (a *arena) copyReceiverOptions(options *ReceiverOptions, callbacks *endpoin
 		result.standing_credit = a.checkSize("StandingCredit", *options.StandingCredit)
 	}
 	C.bridge_set_receiver_callbacks(result, callbacks.register())
-	directory, database := a.copyOptionalString(options.ReceiptDirectory), a.copyOptionalString(options.ReceiptDatabase)
+	directory := a.copyOptionalString(options.ReceiptDirectory)
 	a.err = a.call(func(e *C.pullwire_error) C.pullwire_status {
 		if directory != nil {
 			return C.pullwire_receipt_store_open_directory_with_error(directory, &result.receipts, e)
 		}
-		if database != nil {
-			return C.bridge_open_postgres_store(database, &result.receipts, e)
+		if options.ReceiptDatabase != nil {
+			return C.bridge_open_store(C.bridge_driver{target: registerTarget(options.ReceiptDatabase)}, &result.receipts, e)
 		}
 		if options.ReceiptsInMemory {
 			return C.pullwire_receipt_store_open_memory_with_error(&result.receipts, e)

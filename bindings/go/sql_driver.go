@@ -65,13 +65,10 @@ func runOnConnection(number C.uint64_t, call *C.pullwire_sql_call, run func(*sql
 //export pullwireOpenConnection
 func pullwireOpenConnection(target C.uintptr_t, timeout C.int64_t, number *C.uint64_t, call *C.pullwire_sql_call) C.int {
 	return runDriverCall(call, func() error {
-		consumer, exists := findTarget[*Consumer](target)
-		if !exists {
-			return errEndpointClosed
-		}
+		db, _ := findTarget[*sql.DB](target)
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeout))
 		defer cancel()
-		conn, err := consumer.db.Conn(ctx)
+		conn, err := db.Conn(ctx)
 		if err != nil {
 			return err
 		}
@@ -135,6 +132,9 @@ func pullwireCloseConnection(number C.uint64_t) {
 		return c.conn.Raw(func(any) error { return driver.ErrBadConn })
 	})
 }
+
+//export pullwireReleaseDriver
+func pullwireReleaseDriver(target C.uintptr_t) { targets.Delete(target) }
 
 // copySQLError finds the server's error among the causes of err. The module imports no driver, so
 // it reads the fields of pgconn.PgError and pq.Error by their names.

@@ -5,6 +5,7 @@ import "C"
 
 import (
 	"context"
+	"database/sql"
 	"time"
 )
 
@@ -15,14 +16,15 @@ type Store struct {
 	native *C.pullwire_receipt_store
 }
 
-// OpenStore connects through libpq. connectionString is a URL, or has libpq's keyword=value form.
-func OpenStore(connectionString string) (*Store, error) {
-	var a arena
-	defer a.free()
+// OpenStore creates or migrates the store's tables in db. It takes up to 6 connections from the pool
+// for itself, and needs 2.
+func OpenStore(db *sql.DB) (*Store, error) {
+	if db == nil {
+		return nil, newArgumentError("db must not be nil")
+	}
 	var native *C.pullwire_receipt_store
-	text := a.copyString(connectionString)
-	if err := a.call(func(e *C.pullwire_error) C.pullwire_status {
-		return C.bridge_open_postgres_store(text, &native, e)
+	if err := runNativeCall(func(e *C.pullwire_error) C.pullwire_status {
+		return C.bridge_open_store(C.bridge_driver{target: registerTarget(db)}, &native, e)
 	}); err != nil {
 		return nil, err
 	}

@@ -23,7 +23,6 @@ type ledger struct {
 	t   *testing.T
 	ctx context.Context
 	db  *sql.DB
-	url string
 }
 
 var (
@@ -47,7 +46,7 @@ func forEachDriver(t *testing.T, run func(*testing.T, *ledger)) {
 			url = strings.Replace(url, "/postgres?", "/"+name+"?", 1)
 			db := must(sql.Open(driver, url))
 			t.Cleanup(func() { db.Close() })
-			run(t, &ledger{t, limitContext(t, testTimeout), db, url})
+			run(t, &ledger{t, limitContext(t, testTimeout), db})
 		})
 	}
 }
@@ -262,10 +261,10 @@ func TestInsertRowsSplitsAtTheParameterLimit(t *testing.T) {
 func TestStoreEditsTheMemberListThatReceiversJoin(t *testing.T) {
 	forEachDriver(t, func(t *testing.T, l *ledger) {
 		receiver := must(pullwire.OpenReceiver(completeReceiverOptions(pullwire.ReceiverOptions{
-			ReceiptDatabase: l.url, Member: pullwire.MemberOptions{GroupName: "ledger", Weight: 3},
+			ReceiptDatabase: l.db, Member: pullwire.MemberOptions{GroupName: "ledger", Weight: 3},
 		})))
 		defer receiver.Close()
-		store := must(pullwire.OpenStore(l.url))
+		store := must(pullwire.OpenStore(l.db))
 		waitUntil(l.ctx, func() bool { return len(must(store.ListMembers(l.ctx))) == 1 })
 		added := pullwire.Member{GroupName: "ledger", Name: "other", Addresses: []string{"127.0.0.1:1"}, Weight: 2}
 		check(store.AddMember(l.ctx, added))
