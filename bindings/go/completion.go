@@ -14,9 +14,10 @@ import (
 // Completion is the outcome of one message. Record it, and then call Acknowledge, unless it came
 // through SenderOptions.HandleCompletion.
 type Completion struct {
-	ID      MessageID
-	Tag     uint64
-	Outcome Outcome
+	ID       MessageID
+	Tag      uint64
+	Outcome  Outcome
+	Priority Priority
 	// These two are set for Rejected, and for an Unknown message that the receiver has refused for
 	// its size or its headers.
 	RejectionCode   uint32
@@ -40,6 +41,7 @@ func readCompletion(source *C.pullwire_completion) *Completion {
 		ID:              readMessageID(source.id),
 		Tag:             uint64(source.tag),
 		Outcome:         readOutcome(source.outcome),
+		Priority:        Priority(source.priority),
 		RejectionCode:   uint32(source.rejection_code),
 		RejectionReason: C.GoStringN(source.rejection_reason, C.int(source.rejection_reason_size)),
 		Reply:           readBytes(unsafe.Pointer(source.reply), source.reply_size),

@@ -118,6 +118,9 @@ type RecoveredState struct {
 	// LastStoredTag is the highest tag that was ever stored. Continue after it.
 	LastStoredTag    uint64
 	HasLastStoredTag bool
+	// LastHighPriorityTag is the same for the messages with PriorityHigh alone.
+	LastHighPriorityTag    uint64
+	HasLastHighPriorityTag bool
 }
 
 // RecoveredState may read a long backlog's tags from the disk.
@@ -131,9 +134,11 @@ func (c *Connection) RecoveredState() (state RecoveredState, err error) {
 			return C.pullwire_copy_error(C.PULLWIRE_STORAGE, e)
 		}
 		state = RecoveredState{
-			PendingTags:      readTags(source.pending_tags, source.pending_tag_count),
-			LastStoredTag:    uint64(source.last_stored_tag),
-			HasLastStoredTag: bool(source.has_last_stored_tag),
+			PendingTags:            readTags(source.pending_tags, source.pending_tag_count),
+			LastStoredTag:          uint64(source.last_stored_tag),
+			HasLastStoredTag:       bool(source.has_last_stored_tag),
+			LastHighPriorityTag:    uint64(source.last_high_priority_tag),
+			HasLastHighPriorityTag: bool(source.has_last_high_priority_tag),
 		}
 		return C.PULLWIRE_OK
 	})

@@ -63,6 +63,8 @@ type Event struct {
 	PeerName string
 	// ReceiverName is the primary, standby or member that a sender's event concerns.
 	ReceiverName string
+	// Priority is the class of the messages that the event concerns.
+	Priority Priority
 	// Err is nil or an *Error.
 	Err         error
 	Ranges      []StreamRange
@@ -74,6 +76,7 @@ func readEvent(source *C.pullwire_event) Event {
 		Kind:         EventKind(source.kind),
 		PeerName:     C.GoString(source.peer_name),
 		ReceiverName: C.GoString(source.receiver_name),
+		Priority:     Priority(source.priority),
 		Ranges:       readSlice(source.ranges, source.range_count, readStreamRange),
 		SettledTags:  readSlice(source.settled_tags, source.settled_tags_count, readSettledTags),
 	}

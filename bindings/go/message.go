@@ -20,6 +20,7 @@ type MessageData struct {
 	Tag            uint64
 	Headers        []Header
 	Unordered      bool
+	Priority       Priority
 	// Redelivered is true if this or another receiver may have handed the message over before.
 	Redelivered bool
 	// DeliveryCount counts the hand-overs since this receiver took the connection, from 1.
@@ -54,6 +55,7 @@ func (reader *messageReader) read(source *C.pullwire_message) MessageData {
 		Tag:            uint64(source.tag),
 		Headers:        readSlice(source.headers, source.header_count, readHeader),
 		Unordered:      !bool(source.ordered),
+		Priority:       Priority(source.priority),
 		Redelivered:    bool(source.redelivered),
 		DeliveryCount:  int(source.delivery_count),
 		Epoch:          uint64(source.epoch),

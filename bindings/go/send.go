@@ -22,6 +22,7 @@ type SendOptions struct {
 	// Unordered lets the message overtake others, and be overtaken. In a group, an unordered
 	// message with Key 0 takes the connection with the fewest pending messages.
 	Unordered bool
+	Priority  Priority
 	// ExpiresAt is when the message is cancelled, as by [Sender.Cancel]. The zero time is never.
 	ExpiresAt time.Time
 	Headers   []Header
@@ -42,7 +43,8 @@ type destination struct {
 
 // Messages with the same waitQueueKey compete for the same space.
 type waitQueueKey struct {
-	// -1 unless the message has a key in a group.
+	priority Priority
+	// -1 unless the message has a key in a group, and the normal priority.
 	connectionIndex int
 }
 
@@ -60,6 +62,7 @@ func (d *destination) TrySend(payload []byte, options SendOptions) (MessageID, e
 		unordered:   C.bool(options.Unordered),
 		has_key:     C.bool(d.hasKey(&options)),
 		key:         C.uint64_t(options.Key),
+		priority:    C.uint64_t(options.Priority),
 		expires_at:  convertExpiry(options.ExpiresAt),
 	}}
 	arguments.options.headers, arguments.options.header_count = copySlice(&a, options.Headers, a.copyHeader)
@@ -166,8 +169,8 @@ func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOption
 }
 
 func (d *destination) findWaitQueue(options *SendOptions) semaphore {
-	key := waitQueueKey{connectionIndex: -1}
-	if d.hasKey(options) {
+	key := waitQueueKey{options.Priority, -1}
+	if d.hasKey(options) && options.Priority == PriorityNormal {
 		// After an error, the send fails too.
 		key.connectionIndex, _ = d.findConnectionIndex(options.Key)
 	}

@@ -72,6 +72,15 @@ const (
 	CancellationExpired   Cancellation = C.PULLWIRE_CANCELLATION_EXPIRED
 )
 
+// Priority is the class of a message. Each class has its own order, streams and send buffer.
+type Priority int
+
+const (
+	PriorityNormal Priority = C.PULLWIRE_PRIORITY_NORMAL
+	// PriorityHigh goes ahead of PriorityNormal at both ends.
+	PriorityHigh Priority = C.PULLWIRE_PRIORITY_HIGH
+)
+
 // The rejection codes that a receiver gives by itself.
 const (
 	RejectedTooLarge          uint32 = C.PULLWIRE_REJECTED_TOO_LARGE

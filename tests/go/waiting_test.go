@@ -161,3 +161,26 @@ func TestLargeMessageAndFlushFinishAmongSmallMessages(t *testing.T) {
 	check(sender.Shutdown(ctx))
 	wait()
 }
+
+func TestHighPriorityDoesNotWaitBehindANormalSend(t *testing.T) {
+	ctx := beginTest(t)
+	receiver := openReceiver(t, pullwire.ReceiverOptions{})
+	_, connection := connectWithSmallBuffer(t, "", receiver)
+	payload, high := make([]byte, 4096), pullwire.SendOptions{Priority: pullwire.PriorityHigh}
+	// The normal buffer stays full, because nothing acknowledges this message.
+	must(connection.Send(ctx, payload, pullwire.SendOptions{}))
+	check(must(receiver.Receive(ctx)).Consume())
+	go connection.Send(ctx, payload, pullwire.SendOptions{})
+	wait := startGoroutines(10, func(int) {
+		completion := must(connection.Deliver(ctx, payload, high))
+		if completion.Acknowledge(); completion.Priority != pullwire.PriorityHigh {
+			t.Errorf("the completion has the priority %d", completion.Priority)
+		}
+	})
+	for count := 0; count < 10; count++ {
+		message := must(receiver.Receive(ctx))
+		expectEqual(t, message.Priority, pullwire.PriorityHigh)
+		check(message.Consume())
+	}
+	wait()
+}
