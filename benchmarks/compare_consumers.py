@@ -72,8 +72,9 @@ def list_consumer_commands(programs: Path) -> dict[str, list[str]]:
         "C++": [str(programs / "consumer-peer-cpp")],
         "C": [str(programs / "consumer-peer-c")],
         "Python": [sys.executable, str(SOURCE_DIRECTORY / "consumers/python_consumer.py")],
-        "Go": [str(programs / "consumer-peer-go"), "pgx"],
-        "Go with lib/pq": [str(programs / "consumer-peer-go"), "postgres"],
+        "Go": [str(programs / "consumer-peer-go"), "pgx", "insert"],
+        "Go with COPY": [str(programs / "consumer-peer-go"), "pgx", "copy"],
+        "Go with lib/pq": [str(programs / "consumer-peer-go"), "postgres", "insert"],
         "Java": make_java_command(programs.parent, "consumers/JavaConsumer.java"),
     }
 

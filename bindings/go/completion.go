@@ -112,9 +112,10 @@ func (s *Sender) receiveCompletions(ctx context.Context, maxCount int) ([]*Compl
 	}
 }
 
-func (s *Sender) dispatchCompletions(handles []*C.pullwire_completion) {
+// dispatchCompletions returns the number of those that no Deliver call waits for.
+func (s *Sender) dispatchCompletions(handles []*C.pullwire_completion) int {
 	if len(handles) == 0 {
-		return
+		return 0
 	}
 	completions := s.completions.add(s, handles)
 	if s.completionHandler.handle == nil {
@@ -123,6 +124,7 @@ func (s *Sender) dispatchCompletions(handles []*C.pullwire_completion) {
 		s.completionHandler.queue.push(true, func() { s.handleCompletions(completions) })
 	}
 	s.completions.added.notify()
+	return len(completions)
 }
 
 type completionHandler struct {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"database/sql"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 )
@@ -177,10 +178,36 @@ func pullwireApply(target C.uintptr_t, transaction *C.pullwire_transaction, sour
 	return C.pullwire_transaction_fail(transaction, a.copySQLError(err))
 }
 
+type applyCallKey struct{}
+
+type applyCall struct {
+	connection *sqlConnection
+	hasEnded   atomic.Bool
+}
+
+// UseDriverConn lets an [ApplyFunc] use its transaction through the driver's own API, for example
+// for CopyFrom or SendBatch of pgx. ctx must derive from that of the ApplyFunc. As in sql.Conn.Raw,
+// use must not keep driverConn; nor may it use tx.
+func UseDriverConn(ctx context.Context, use func(driverConn any) error) error {
+	call, exists := ctx.Value(applyCallKey{}).(*applyCall)
+	if !exists {
+		return newArgumentError("ctx is not that of an ApplyFunc")
+	}
+	return call.connection.conn.Raw(func(driverConn any) error {
+		// Raw excludes a commit and a rollback, so use cannot run outside the transaction.
+		if call.hasEnded.Load() || call.connection.ctx.Err() != nil {
+			return sql.ErrTxDone
+		}
+		return use(driverConn)
+	})
+}
+
 // runApply stops waiting when the transaction is given up. Apply can then change nothing more.
 func (c *Consumer) runApply(connection *sqlConnection, messages []*BatchMessage) error {
 	var result <-chan error
-	if ctx, tx := connection.ctx, connection.tx; !c.receiver.closing.isSet() {
+	call := &applyCall{connection: connection}
+	defer call.hasEnded.Store(true)
+	if ctx, tx := context.WithValue(connection.ctx, applyCallKey{}, call), connection.tx; !c.receiver.closing.isSet() {
 		result = startCallback("Apply", func() error { return c.options.Apply(ctx, tx, messages) })
 	}
 	select {

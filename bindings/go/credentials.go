@@ -25,7 +25,10 @@ type credentialsHandle struct {
 type CredentialSources struct {
 	// Certificate is the leaf certificate, followed by any intermediates.
 	Certificate string
-	PrivateKey  string
+	// PrivateKey of LoadCredentialFiles may also be a URI, such as "pkcs11:token=gateway;object=key".
+	PrivateKey string
+	// Passphrase decrypts the private key, or is the PIN of its token. It is optional.
+	Passphrase string
 	// Authority is the CA certificates that peers must chain to.
 	Authority string
 	// RevocationList is optional.
@@ -62,12 +65,13 @@ func makeCredentials(sources CredentialSources, hasPaths bool) (*Credentials, er
 	defer a.free()
 	certificate, key := a.copyString(sources.Certificate), a.copyString(sources.PrivateKey)
 	authority, list := a.copyString(sources.Authority), a.copyOptionalString(sources.RevocationList)
+	passphrase := a.copyOptionalString(sources.Passphrase)
 	handle := new(credentialsHandle)
 	err := a.call(func(e *C.pullwire_error) C.pullwire_status {
 		if hasPaths {
-			return C.pullwire_credentials_load_files_with_error(certificate, key, authority, list, &handle.native, e)
+			return C.pullwire_credentials_load_files_with_passphrase_with_error(certificate, key, authority, list, passphrase, &handle.native, e)
 		}
-		return C.pullwire_credentials_parse_pem_with_error(certificate, key, authority, list, &handle.native, e)
+		return C.pullwire_credentials_parse_pem_with_passphrase_with_error(certificate, key, authority, list, passphrase, &handle.native, e)
 	})
 	if err != nil {
 		return nil, err

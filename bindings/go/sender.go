@@ -154,6 +154,8 @@ func (s *Sender) start(native *C.pullwire_sender, free func()) {
 	go s.takeOutput()
 }
 
+const busyCompletionCount = 16
+
 // takeOutput is the only goroutine that polls the sender. It never waits for the application.
 func (s *Sender) takeOutput() {
 	defer s.finished.set()
@@ -163,12 +165,16 @@ func (s *Sender) takeOutput() {
 		isLast := s.stopped.isSet()
 		C.bridge_poll_completions(s.native, list)
 		eventCount := s.takeEvents()
-		s.dispatchCompletions(unsafe.Slice(list.items, list.count))
+		queuedCount := s.dispatchCompletions(unsafe.Slice(list.items, list.count))
 		if isLast {
 			return
 		}
 		// The poll does not wait while the native sender is finishing its close.
-		if list.count == 0 && eventCount == 0 {
+		isClosing := list.count == 0 && eventCount == 0
+		// Frequent polls of a busy sender keep its lock from the sending goroutines; see
+		// journal/go.md. With a directory outbox, each Send would wait for the pause.
+		isBusy := queuedCount >= busyCompletionCount && !s.isDurable
+		if isClosing || isBusy {
 			time.Sleep(time.Millisecond)
 		}
 	}

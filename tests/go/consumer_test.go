@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"database/sql"
+	"database/sql/driver"
 	"errors"
 	"fmt"
 	"os"
@@ -202,6 +203,31 @@ func TestConsumerGivesUpAnApplyThatHangs(t *testing.T) {
 		l.expectAppliedOnce(consumer, 3)
 		close(resume)
 		expectEqual(t, receiveValue(l.ctx, lateResult) != nil, true)
+	})
+}
+
+func TestDriverConnIsUsableOnlyInsideItsTransaction(t *testing.T) {
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		insertTag := func(ctx context.Context, tag uint64) error {
+			return pullwire.UseDriverConn(ctx, func(conn any) error {
+				statement := fmt.Sprintf("INSERT INTO ledger (tag) VALUES (%d)", tag)
+				return getError(conn.(driver.ExecerContext).ExecContext(ctx, statement, nil))
+			})
+		}
+		contexts := make(chan context.Context, 100)
+		l.expectAppliedOnce(l.openConsumer(pullwire.ConsumerOptions{
+			Apply: func(ctx context.Context, _ *sql.Tx, messages []*pullwire.BatchMessage) error {
+				err := insertTag(ctx, messages[0].Tag)
+				if contexts <- ctx; len(contexts) == 1 {
+					return errors.New("injected")
+				}
+				return err
+			},
+		}), 1)
+		<-contexts
+		expectEqual(t, insertTag(<-contexts, 2) != nil, true)
+		expectError(t, insertTag(l.ctx, 2), pullwire.ErrInvalidArgument)
+		expectEqual(t, l.readTags(), []uint64{1})
 	})
 }
 

@@ -3,6 +3,8 @@ package tests
 import (
 	"bytes"
 	"errors"
+	"os"
+	"os/exec"
 	"pullwire"
 	"strings"
 	"testing"
@@ -117,6 +119,19 @@ func TestInvalidArgumentsAreErrors(t *testing.T) {
 		libraryError.Code != pullwire.ErrMessageTooLarge || !strings.Contains(libraryError.Message, "1025") {
 		t.Fatalf("an oversized message got %v", err)
 	}
+}
+
+func TestEncryptedKeyNeedsItsPassphrase(t *testing.T) {
+	t.Parallel()
+	encrypt := exec.Command("openssl", "pkey", "-in", "pki/gw2/private_key.pem", "-aes256", "-passout", "pass:secret")
+	sources := pullwire.CredentialSources{
+		Certificate: string(must(os.ReadFile("pki/gw2/certificate.pem"))),
+		PrivateKey:  string(must(encrypt.Output())),
+		Authority:   string(must(os.ReadFile("pki/gw2/authority.pem"))),
+	}
+	expectEqual(t, getError(pullwire.ParseCredentials(sources)) != nil, true)
+	sources.Passphrase = "secret"
+	expectEqual(t, must(pullwire.ParseCredentials(sources)).Name(), "gw2")
 }
 
 func TestGroupKeepsTheOrderOfAKeyAndItsLastTag(t *testing.T) {

@@ -25,6 +25,14 @@ TEST(SendBatcher, DefersOnlyAFastSeriesWithinItsTimeAndSize) {
   EXPECT_EQ(list_decisions(9, 1us, 20_KiB), "TTTddTddT");
 }
 
+TEST(SendBatcher, OnlyTheSendingThreadEndsItsSeries) {
+  SendBatcher batcher;
+  while (!batcher.try_defer_message(Instant(), 1)) {
+  }
+  EXPECT_TRUE(batcher.has_own_deferred_message());
+  std::thread([&] { EXPECT_FALSE(batcher.has_own_deferred_message()); }).join();
+}
+
 TEST(SendBatcher, TheEndOfASeriesArrivesWithoutAnotherCall) {
   constexpr std::uint64_t kMessageCount = 3000;
   EndpointPair pair;

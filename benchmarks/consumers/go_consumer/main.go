@@ -1,5 +1,5 @@
-// The Go consumer of compare_consumers.py, which describes the arguments. The driver's name, "pgx"
-// or "postgres", precedes them.
+// The Go consumer of compare_consumers.py, which describes the arguments. They follow the driver's
+// name, "pgx" or "postgres", and "copy" or "insert", which is how it implements insert_row.
 package main
 
 import (
@@ -12,7 +12,8 @@ import (
 	"strconv"
 	"strings"
 
-	_ "github.com/jackc/pgx/v4/stdlib"
+	"github.com/jackc/pgx/v4"
+	"github.com/jackc/pgx/v4/stdlib"
 	_ "github.com/lib/pq"
 )
 
@@ -20,8 +21,16 @@ func makeRow(message *pullwire.BatchMessage) []any {
 	return []any{message.SenderName, message.ID.Sequence, message.Payload}
 }
 
+func copyRows(ctx context.Context, tableName string, messages []*pullwire.BatchMessage) error {
+	rows := pgx.CopyFromSlice(len(messages), func(index int) ([]any, error) { return makeRow(messages[index]), nil })
+	return pullwire.UseDriverConn(ctx, func(conn any) error {
+		_, err := conn.(*stdlib.Conn).Conn().CopyFrom(ctx, pgx.Identifier{tableName}, []string{"sender", "tag", "data"}, rows)
+		return err
+	})
+}
+
 func main() {
-	driver, arguments := os.Args[1], os.Args[2:]
+	driver, usesCopy, arguments := os.Args[1], os.Args[2] == "copy", os.Args[3:]
 	credentials := must(pullwire.LoadCredentialFiles(pullwire.CredentialSources{
 		Certificate: arguments[0], PrivateKey: arguments[1], Authority: arguments[2],
 	}))
@@ -32,7 +41,9 @@ func main() {
 		Schema:       []string{arguments[6]},
 		MaxBatchSize: must(strconv.Atoi(arguments[4])),
 		Apply: func(ctx context.Context, tx *sql.Tx, messages []*pullwire.BatchMessage) error {
-			if method == "insert_row" {
+			if method == "insert_row" && usesCopy {
+				return copyRows(ctx, tableName, messages)
+			} else if method == "insert_row" {
 				return pullwire.InsertRows(ctx, tx, tableName, messages, makeRow)
 			}
 			for _, message := range messages {

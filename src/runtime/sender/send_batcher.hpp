@@ -1,6 +1,8 @@
 // Lets the messages of a fast series of `send` calls share system calls.
 #pragma once
 
+#include <thread>
+
 #include "sender/sender_core.hpp"
 
 namespace pullwire {
@@ -19,11 +21,16 @@ class SendBatcher {
       return false;
     }
     batch_time_ = std::min(batch_time_, now);
+    thread_id_ = std::this_thread::get_id();
     return true;
   }
 
-  bool has_deferred_messages() const { return batch_time_ != kNever; }
-  /// Requires `has_deferred_messages`. A series that continues ends its batch earlier, on the
+  /// Whether the calling thread has deferred the latest message. If it is about to wait, its series
+  /// has ended; that of another thread may continue.
+  bool has_own_deferred_message() const {
+    return batch_time_ != kNever && thread_id_ == std::this_thread::get_id();
+  }
+  /// Requires a deferred message. A series that continues ends its batch earlier, on the
   /// calling thread, so that no timer wakes another one.
   Instant get_deadline() const { return batch_time_ + 2 * kCoalescingTime; }
 
@@ -43,6 +50,7 @@ class SendBatcher {
   /// When the oldest deferred message was submitted.
   Instant batch_time_ = kNever;
   std::size_t deferred_bytes_ = 0;
+  std::thread::id thread_id_;
 };
 
 }  // namespace pullwire

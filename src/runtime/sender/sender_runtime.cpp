@@ -199,7 +199,7 @@ void SenderRuntime::run_loop() {
 }
 
 void SenderRuntime::run_io_once(Lock& lock, Instant deadline) {
-  if (batcher_.has_deferred_messages()) {
+  if (batcher_.has_own_deferred_message()) {
     poll_core();
     advance_timer();
     return;
