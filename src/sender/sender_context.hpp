@@ -71,6 +71,8 @@ struct SenderContext {
   /// Null if all addresses are numeric and no group has lanes.
   AddressResolver* resolver = nullptr;
   bool is_closed = false;
+  /// Whether one is open. Until then, nothing is held back for the high class.
+  bool has_urgent_lane = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.
   bool is_diagnostic = false;
 

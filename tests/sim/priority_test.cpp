@@ -96,6 +96,16 @@ TEST_F(PriorityTest, UrgentSessionPassesTheBacklogsOfOtherSessions) {
   EXPECT_LE(measure_urgent_latency(5, 1s, 100'000), idle_latency + kMaxExtraDelay);
 }
 
+TEST_F(PriorityTest, UrgentMessageAvoidsTheSlowPathOfABacklog) {
+  add_gateways(1, {make_path(20ms, 10), make_path(400ms, 10)});
+  start_world();
+  measure_urgent_latency(1, 1s);
+  const Duration idle_latency = measure_urgent_latency(3, 1s);
+  send_messages(0, 3000, 8_KiB);
+  EXPECT_LE(measure_urgent_latency(30, 330ms), idle_latency + kMaxExtraDelay);
+  EXPECT_GT(get_offered_bytes(1), 5_MiB);
+}
+
 TEST_F(PriorityTest, NormalClassKeepsAnEighthOfTheUplink) {
   add_gateways(1, {make_path(20ms, 10)});
   start_world();

@@ -214,5 +214,27 @@ TEST_F(TcpPathTest, SlowLineGetsOneShortTrial) {
   EXPECT_EQ(segment_count_, trial_count);
 }
 
+TEST_F(TcpPathTest, UrgentLaneEndsATrialAndPostponesTheNext) {
+  config_.scenario.load.urgent_fraction = 1;
+  lab::PathSpec path = make_path(30ms, 1);
+  path.buffer = 200ms;
+  add_gateways(1, {path});
+  start_world();
+  install_filter();
+  send_messages(0, 2400, 16'000);
+  world_->run_for(3s);
+  ASSERT_EQ(count_tcp_paths(), 1);
+  get_sender().send_message({.size = 100, .priority = Priority::high});
+  world_->run_for(100ms);
+  EXPECT_EQ(count_tcp_paths(), 0);
+  world_->run_for(10s);
+  const std::size_t trial_count = segment_count_;
+  world_->run_for(4min);
+  EXPECT_EQ(segment_count_, trial_count);
+  world_->run_for(1min);
+  EXPECT_GT(segment_count_, trial_count);
+  expect_all_delivered_once(3min);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

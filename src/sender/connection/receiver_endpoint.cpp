@@ -452,7 +452,7 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
   Instant deadline = kNever;
   if (session_) {
     deadline = start_attaches(now);
-    if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_)) {
+    if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_, context_.has_urgent_lane)) {
       update_routes(now);
     }
     deadline = std::min(deadline, session_->poll_transmit(now, output));

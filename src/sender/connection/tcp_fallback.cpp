@@ -66,7 +66,7 @@ void TcpFallback::update_outage(Instant now, const SenderPath& path, RouteState&
   }
 }
 
-bool TcpFallback::update_state(Instant now, const SenderSession& session) {
+bool TcpFallback::update_state(Instant now, const SenderSession& session, bool has_urgent_lane) {
   if (now < check_time_) {
     return false;
   }
@@ -84,7 +84,8 @@ bool TcpFallback::update_state(Instant now, const SenderSession& session) {
                                (!path->is_backup() || session.get_paths().uses_backups()),
               .is_uplink_limited = session.get_limiter() != Limiter::link_budget,
               .udp_rate = path->get_uplink().get_rate(),
-              .tcp_bytes = count_tcp_bytes(session.get_paths(), path->get_route())});
+              .tcp_bytes = count_tcp_bytes(session.get_paths(), path->get_route()),
+              .has_urgent_lane = has_urgent_lane});
     const bool needs_tcp_path = state.is_udp_down || may_be_throttled;
     has_changed |= std::exchange(state.has_tcp_path, needs_tcp_path) != needs_tcp_path;
     if (state.is_udp_down) {

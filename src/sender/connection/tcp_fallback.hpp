@@ -25,7 +25,7 @@ class TcpFallback {
   std::vector<Route> select_routes(std::vector<Route> udp_routes);
   /// Returns whether `select_routes` has a new result. It needs no timer, as probes or data poll
   /// the session in each state that can change.
-  bool update_state(Instant now, const SenderSession& session);
+  bool update_state(Instant now, const SenderSession& session, bool has_urgent_lane);
 
  private:
   struct RouteState {

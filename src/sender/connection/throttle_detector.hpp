@@ -19,6 +19,8 @@ class ThrottleDetector {
     double udp_rate = 0;
     /// The acknowledged bytes of the TCP path; 0 if there is none.
     std::uint64_t tcp_bytes = 0;
+    /// A trial fills the buffer of a line that is merely slow, which delays urgent messages.
+    bool has_urgent_lane = false;
   };
 
   /// Returns whether the route should have a TCP path.
@@ -28,11 +30,15 @@ class ThrottleDetector {
   enum class Phase : std::uint8_t { idle, saturated, trial, throttled, backoff };
 
   void enter_phase(Phase phase, Instant end_time);
+  bool must_postpone_trial(Instant now, const Sample& sample) const;
   void observe_saturation(Instant now, const Sample& sample);
   void observe_trial(Instant now, const Sample& sample);
 
   Phase phase_ = Phase::idle;
   Instant phase_end_time_;
+  Instant saturation_time_;
+  /// Whether the latest verdict was that UDP is throttled.
+  bool was_throttled_ = false;
   /// The samples of the saturated phase that had credit, less those that had none.
   std::int64_t limited_balance_ = 0;
   /// `udp_rate` before the trial.

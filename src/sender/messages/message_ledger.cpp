@@ -321,7 +321,7 @@ SendBudget::Scope MessageLedger::get_backlog_scope() const {
 
 std::uint64_t MessageLedger::get_max_read_charge() const {
   return std::min({kMaxReadCharge, budget_.get_free_charge(get_backlog_scope()),
-                   context_.outbox.get_request_limit()});
+                   context_.has_urgent_lane ? context_.outbox.get_request_limit() : UINT64_MAX});
 }
 
 std::optional<OutboxRead> MessageLedger::plan_read() {

@@ -72,12 +72,8 @@ class OutboxWriter {
   Progress get_progress(std::uint32_t connection_index) const;
   std::uint64_t get_unstored_charge() const { return unstored_charge_; }
   std::uint64_t get_unstored_normal_charge() const { return unstored_charge_ - urgent_charge_; }
-  /// Call it when an urgent lane is opened.
-  void limit_requests() { are_requests_limited_ = true; }
-  /// See RequestSizeLimit. It is UINT64_MAX until `limit_requests`.
-  std::uint64_t get_request_limit() const {
-    return are_requests_limited_ ? request_limit_.get_charge() : UINT64_MAX;
-  }
+  /// See RequestSizeLimit.
+  std::uint64_t get_request_limit() const { return request_limit_.get_charge(); }
   /// Returns whether an urgent lane has added a record that cannot wait since the latest batch.
   bool has_urgent_record() const { return has_urgent_record_; }
 
@@ -117,7 +113,6 @@ class OutboxWriter {
   std::uint64_t urgent_charge_ = 0;
   bool has_urgent_record_ = false;
   RequestSizeLimit request_limit_;
-  bool are_requests_limited_ = false;
   /// A failed batch may be on the disk, and no later commit has replaced it.
   bool has_doubtful_batch_ = false;
   /// Its messages, after `close`.

@@ -73,7 +73,7 @@ SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
   }
   // No write passes an earlier one, or `last_stored_tag` would not cover all earlier messages. An
   // urgent message therefore waits for this much.
-  if (priority_ == Priority::normal &&
+  if (context_.has_urgent_lane && priority_ == Priority::normal &&
       context_.outbox.get_unstored_normal_charge() >= context_.outbox.get_request_limit()) {
     return Limit::write_size;
   }

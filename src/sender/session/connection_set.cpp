@@ -97,10 +97,11 @@ bool ConnectionSet::is_waiting() const {
   });
 }
 
-std::uint64_t ConnectionSet::get_backlog() const {
+std::uint64_t ConnectionSet::get_backlog(Priority min_priority) const {
   std::uint64_t backlog = 0;
   for (const auto& connection : connections_) {
-    backlog += connection->get_backlog();
+    backlog +=
+        connection->get_queue().get_priority() >= min_priority ? connection->get_backlog() : 0;
   }
   return backlog;
 }
@@ -113,8 +114,9 @@ Duration ConnectionSet::get_unsent_age(Instant now) const {
   return now - oldest_time;
 }
 
-AttachedConnection* ConnectionSet::find_backlogged_connection() {
-  for (const Priority priority : data_share_.get_order()) {
+AttachedConnection* ConnectionSet::find_backlogged_connection(bool prefers_normal) {
+  for (const Priority priority :
+       prefers_normal ? std::array{Priority::normal, Priority::high} : data_share_.get_order()) {
     std::size_t& index = get_next_data_index(priority);
     for (std::size_t count = 0; count < connections_.size(); ++count, ++index) {
       index = index < connections_.size() ? index : 0;

@@ -44,11 +44,13 @@ class ConnectionSet final : public PacketObserver {
 
   /// Returns whether a connection expects an outcome, an attach reply or a drain.
   bool is_waiting() const;
-  std::uint64_t get_backlog() const;
+  /// With `min_priority` high, returns that of the urgent lanes.
+  std::uint64_t get_backlog(Priority min_priority = Priority::normal) const;
   /// Returns the age of the oldest byte of the backlog, or 0.
   Duration get_unsent_age(Instant now) const;
   /// Returns the next connection that has a backlog, or null. Each priority has its round robin.
-  AttachedConnection* find_backlogged_connection();
+  /// With `prefers_normal`, the high class comes last.
+  AttachedConnection* find_backlogged_connection(bool prefers_normal);
   /// Moves the round robin past that connection.
   void finish_turn() {
     ++get_next_data_index(turn_priority_);

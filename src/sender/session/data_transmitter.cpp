@@ -87,7 +87,13 @@ Instant DataTransmitter::send_backlog(Instant now, std::uint64_t backlog, Transm
       get_burst_time(paths.get_round_trip_time()) * (backlog <= kShortBacklog ? 3 : 1);
   std::uint64_t receiver_allowance = get_receiver_allowance(now, burst_time);
   Instant deadline = kNever;
-  for (const PathShare& share : paths.split_over_paths(now, plan_bytes, state_.window.max_rate)) {
+  const auto shares = paths.split_over_paths(now, plan_bytes, state_.window.max_rate);
+  const auto urgent_bytes = static_cast<double>(state_.connections.get_backlog(Priority::high));
+  for (const PathShare& share : shares) {
+    // A long backlog uses slow paths too, and the urgent part of it may arrive sooner without them.
+    const bool prefers_normal =
+        urgent_bytes != 0 &&
+        to_seconds(share.arrival_delay - shares[0].arrival_delay) * shares[0].rate > urgent_bytes;
     SenderPath& path = *share.path;
     // No ingress rule sees a mark inside a stream.
     if (path.get_route().is_tcp || path.drops_unscheduled_packets()) {
@@ -104,8 +110,8 @@ Instant DataTransmitter::send_backlog(Instant now, std::uint64_t backlog, Transm
       if (receiver_allowance == 0) {
         return std::max(receiver_pacing_time_, now + 1us);
       }
-      const std::uint32_t wire_size =
-          send_data_packet(now, path, sent_bytes == 0 && is_status_useful(now), output);
+      const std::uint32_t wire_size = send_data_packet(
+          now, path, sent_bytes == 0 && is_status_useful(now), prefers_normal, output);
       if (wire_size == 0) {
         return kNever;
       }
@@ -132,12 +138,13 @@ bool DataTransmitter::is_status_useful(Instant now) const {
 }
 
 std::uint32_t DataTransmitter::send_data_packet(Instant now, SenderPath& path, bool with_status,
-                                                TransmitQueue& output) {
+                                                bool prefers_normal, TransmitQueue& output) {
   ConnectionSet& connections = state_.connections;
   AttachedConnection* connection = nullptr;
   std::uint64_t backlog = 0;
   // A backlog may consist only of repair frames that are then dropped.
-  while (backlog == 0 && (connection = connections.find_backlogged_connection()) != nullptr) {
+  while (backlog == 0 &&
+         (connection = connections.find_backlogged_connection(prefers_normal)) != nullptr) {
     if (const auto wire_size = send_repair_packet(now, *connection, path, output)) {
       return wire_size;
     }

@@ -33,7 +33,7 @@ class DataTransmitter {
   bool is_status_useful(Instant now) const;
   /// Returns the wire size of the packet, or 0 if there is no data or credit for one.
   std::uint32_t send_data_packet(Instant now, SenderPath& path, bool with_status,
-                                 TransmitQueue& output);
+                                 bool prefers_normal, TransmitQueue& output);
   /// Returns 0 if no repair frame is queued that fits the path and the credit.
   std::uint32_t send_repair_packet(Instant now, AttachedConnection& connection, SenderPath& path,
                                    TransmitQueue& output);
