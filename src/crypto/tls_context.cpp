@@ -60,7 +60,13 @@ OpenSslPointer<SSL_CTX> create_handle(TrustStore& trust_store) {
   SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION);
   SSL_CTX_set_security_level(context, kSecurityLevel);
-  PW_CHECK(SSL_CTX_set1_groups_list(context, "X25519:P-256") == 1);
+  // A configuration that prefers the provider of a TPM can take a group away.
+  for (const char* groups : {"X25519:P-256", "X25519", "P-256"}) {
+    if (SSL_CTX_set1_groups_list(context, groups) == 1) {
+      break;
+    }
+    ERR_clear_error();
+  }
   // ChaCha20 is selected if either end lists it first, which it does without AES instructions.
   PW_CHECK(
       SSL_CTX_set_ciphersuites(
