@@ -1,7 +1,5 @@
 #include "postgres_driver_text.hpp"
 
-#include <strings.h>
-
 #include <algorithm>
 #include <charconv>
 
@@ -27,8 +25,8 @@ bool is_word_character(char character) {
 
 bool is_keyword(std::string_view token, std::initializer_list<std::string_view> keywords) {
   return std::ranges::any_of(keywords, [&](std::string_view keyword) {
-    return token.size() == keyword.size() &&
-           ::strncasecmp(token.data(), keyword.data(), token.size()) == 0;
+    // Each keyword has only lower-case letters.
+    return std::ranges::equal(token, keyword, {}, [](char character) { return character | 0x20; });
   });
 }
 

@@ -3,6 +3,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cstring>
 #include <fstream>
 
 #include "crypto/certificate_authority.hpp"
@@ -15,7 +16,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr std::string_view kPassphrase = "two words";
+constexpr const char* kPassphrase = "two words";
 
 std::string describe_result(const Result<Credentials>& credentials) {
   return credentials ? credentials->name() : credentials.error().message;
@@ -26,8 +27,9 @@ class EncryptedKey : public testing::Test {
   EncryptedKey() {
     const auto key = *parse_private_key(pem.private_key, "key");
     pem.private_key = write_pem([&](BIO* stream) {
-      return PEM_write_bio_PKCS8PrivateKey(stream, key.get(), EVP_aes_256_cbc(), kPassphrase.data(),
-                                           kPassphrase.size(), nullptr, nullptr);
+      return PEM_write_bio_PKCS8PrivateKey(stream, key.get(), EVP_aes_256_cbc(), kPassphrase,
+                                           static_cast<int>(std::strlen(kPassphrase)), nullptr,
+                                           nullptr);
     });
     std::ofstream(files.certificate) << pem.certificate;
     std::ofstream(files.private_key) << pem.private_key;
@@ -54,12 +56,12 @@ TEST_F(EncryptedKey, LoadsThroughTheCInterface) {
   pullwire_credentials* credentials = nullptr;
   ASSERT_EQ(pullwire_credentials_load_files_with_passphrase(
                 files.certificate.c_str(), files.private_key.c_str(), files.authority.c_str(),
-                nullptr, kPassphrase.data(), &credentials),
+                nullptr, kPassphrase, &credentials),
             PULLWIRE_OK);
   pullwire_credentials_free(credentials);
   ASSERT_EQ(pullwire_credentials_parse_pem_with_passphrase(
                 pem.certificate.c_str(), pem.private_key.c_str(), pem.authority.c_str(), nullptr,
-                kPassphrase.data(), &credentials),
+                kPassphrase, &credentials),
             PULLWIRE_OK);
   pullwire_credentials_free(credentials);
 }

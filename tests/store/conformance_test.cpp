@@ -13,7 +13,8 @@ using namespace std::string_literals;
 
 template <typename Backend>
 using Conformance = StoreTest<Backend>;
-using Backends = ::testing::Types<MemoryBackend, DirectoryBackend, SqliteBackend, PostgresBackend>;
+using Backends = ::testing::Types<MemoryBackend, DirectoryBackend, SqliteBackend, PostgresBackend,
+                                  DatabaseSqlBackend>;
 TYPED_TEST_SUITE(Conformance, Backends, );
 
 TYPED_TEST(Conformance, ReadsAndListsRowsInTheOrderOfUnsignedBytes) {

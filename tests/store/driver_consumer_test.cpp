@@ -44,6 +44,7 @@ class DriverConsumer : public ConsumerTest<Backend> {
 
   TestDriver& driver_ = this->backend_.driver;
   std::atomic<bool> is_fault_armed_ = false;
+  std::atomic<int> call_count_ = 0;
 };
 
 using Backends = ::testing::Types<DatabaseSqlBackend, JdbcBackend>;
@@ -60,7 +61,7 @@ TYPED_TEST(DriverConsumer, ACommitThatReturnsNoSuccessAndNoErrorHasFailed) {
 }
 
 TYPED_TEST(DriverConsumer, ACallThatIgnoresItsAbortHoldsUpNeitherTheWorkerNorClose) {
-  this->driver_.options.statement_timeout = 2s;
+  this->driver_.options.statement_timeout = 3s;
   this->prepare_fault("commit", hang);
   this->expect_exactly_once_with_fault();
   this->consumer_.reset();
@@ -68,10 +69,10 @@ TYPED_TEST(DriverConsumer, ACallThatIgnoresItsAbortHoldsUpNeitherTheWorkerNorClo
 }
 
 TYPED_TEST(DriverConsumer, AnApplyThatWaitsForASilentServerIsAborted) {
-  this->driver_.options.statement_timeout = 2s;
+  this->driver_.options.statement_timeout = 3s;
   this->open_consumer({.receiver = {.max_delivery_count = 1},
-                       .apply = [](sql::Transaction& transaction, Messages messages) {
-                         if (messages.front()->delivery_count() == 1) {
+                       .apply = [this](sql::Transaction& transaction, Messages messages) {
+                         if (++this->call_count_ == 1) {
                            transaction.execute("SET LOCAL statement_timeout = 0");
                            transaction.execute("SELECT pg_sleep(1000)");
                          }
@@ -87,10 +88,10 @@ TYPED_TEST(DriverConsumer,
            AnErrorWithoutASqlstateDoesNotCountIfTheConnectionOrAStatementHasFailed) {
   this->driver_.hides_sqlstate = true;
   this->open_consumer({.receiver = {.max_delivery_count = 1},
-                       .apply = [](sql::Transaction& transaction, Messages messages) {
-                         if (messages.front()->delivery_count() == 1) {
+                       .apply = [this](sql::Transaction& transaction, Messages messages) {
+                         if (++this->call_count_ == 1) {
                            transaction.execute("SELECT pg_terminate_backend(pg_backend_pid())");
-                         } else if (messages.front()->delivery_count() == 2) {
+                         } else if (this->call_count_ == 2) {
                            transaction.execute("DO 'BEGIN RAISE deadlock_detected; END'");
                          }
                          return insert_messages(transaction, messages);
@@ -123,9 +124,8 @@ TYPED_TEST(DriverConsumer, ASavepointUndoesOnlyTheStatementsOfApply) {
 }
 
 TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirmed) {
-  this->driver_.options.statement_timeout = kTestTimeout;
   this->open_consumer({.apply = [this](sql::Transaction& transaction, Messages messages) {
-    this->is_blocked_ = true;
+    this->is_blocked_ = ++this->call_count_ == 1;
     wait_until([this] { return !this->is_blocked_; });
     return insert_messages(transaction, messages);
   }});
@@ -156,7 +156,7 @@ TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirme
 using DriverPool = DriverConsumer<JdbcBackend>;
 
 TEST_F(DriverPool, APoolThatIsTooSmallIsRefusedAtOnce) {
-  driver_.options.statement_timeout = 2s;
+  driver_.options.statement_timeout = 3s;
   driver_.max_connection_count = 3;
   EXPECT_THAT(driver_.open_consumer({.apply = insert_messages}),
               fails_with(ErrorCode::storage, "worker_count + 2 = 4 connections"));

@@ -79,6 +79,7 @@ TEST(Migration, StreamRowWithAVerdictSummary) {
 
 TEST(Migration, PostgresSchemaVersion1) {
   expect_first_fixture<PostgresBackend>("postgres-v1");
+  expect_first_fixture<JdbcBackend>("postgres-v1");
 }
 
 TEST(Migration, PostgresStoreInALaterSchemaOfTheSearchPath) {

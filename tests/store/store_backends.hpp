@@ -116,14 +116,15 @@ struct PostgresBackend {
       PQconnectdb(server.get_connection_string().c_str()), PQfinish};
 };
 
-/// Its consumers use a TestDriver.
+/// Its stores and consumers use a TestDriver.
 template <DriverStyle Style>
 struct DriverBackend : PostgresBackend {
+  Result<std::shared_ptr<ReceiptStore>> open_store() const { return driver.open_store(); }
   Result<Consumer> open_consumer(ConsumerOptions options) {
     return driver.open_consumer(std::move(options));
   }
 
-  TestDriver driver{server.get_connection_string(), Style};
+  mutable TestDriver driver{server.get_connection_string(), Style};
 };
 struct DatabaseSqlBackend : DriverBackend<DriverStyle::database_sql> {};
 struct JdbcBackend : DriverBackend<DriverStyle::jdbc> {};

@@ -277,6 +277,11 @@ pullwire_sql_driver TestDriver::make_callbacks() {
               }};
 }
 
+Result<std::shared_ptr<ReceiptStore>> TestDriver::open_store() {
+  const pullwire_sql_driver callbacks = make_callbacks();
+  return postgres::open_driver_receipt_store(postgres::read_driver(&callbacks));
+}
+
 Result<Consumer> TestDriver::open_consumer(ConsumerOptions consumer_options) {
   const auto apply_with_driver = [this, apply = consumer_options.apply](
                                      sql::Transaction& transaction,

@@ -38,13 +38,14 @@ class TestDriver {
   using FaultSelector = std::function<Fault(std::string_view name, std::string_view text)>;
 
   TestDriver(std::string connection_string, DriverStyle driver_style)
-      : options{std::move(connection_string)}, style(driver_style) {}
+      : options{std::move(connection_string), std::chrono::seconds(60)}, style(driver_style) {}
   TestDriver(const TestDriver&) = delete;
   TestDriver& operator=(const TestDriver&) = delete;
   /// Waits for `release`.
   ~TestDriver();
 
   pullwire_sql_driver make_callbacks();
+  Result<std::shared_ptr<ReceiptStore>> open_store();
   /// The statements of `consumer_options.apply` use the driver's connection at once, as a binding's
   /// do. Their first error is that of `apply`, unless `ignores_errors`.
   Result<Consumer> open_consumer(ConsumerOptions consumer_options);
