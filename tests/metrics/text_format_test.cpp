@@ -16,7 +16,7 @@ TEST(MetricsText, EqualsThatOfThePrometheusLibrary) {
                        .paths = {{.remote_address = "192.0.2.1:9"}}}}};
   EXPECT_EQ(format_metrics(MetricsCollector(1).collect_families(statistics)),
             prometheus::TextSerializer().Serialize(
-                make_sender_collector([&] { return statistics; })->Collect()));
+                make_sender_collector([&] { return SenderStatistics(statistics); })->Collect()));
 }
 
 TEST(MetricsText, IsAvailableInC) {
