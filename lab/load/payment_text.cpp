@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
 #include "lab/scenario/seeded_random.hpp"
 
@@ -15,6 +16,8 @@ constexpr std::uint64_t kPaymentKey = 0x70616373;
 constexpr std::size_t kMinTransactionSize = 760;
 /// Of the header and the footer together.
 constexpr std::size_t kMaxEnvelopeSize = 340;
+/// Together they exceed a block of the codecs, so that no transaction repeats within one.
+constexpr std::size_t kPooledTransactionCount = 521;
 constexpr std::size_t kMaxRemittanceLineLength = 140;
 constexpr std::string_view kLineStart = "<Ustrd>";
 constexpr std::string_view kLineEnd = "</Ustrd>";
@@ -35,7 +38,16 @@ class PaymentWriter {
     text_.reserve(size + kMinTransactionSize + kMaxEnvelopeSize);
   }
 
-  std::string write_document(MessageKey key, std::size_t size) && {
+  /// Returns `count` transactions of kMinTransactionSize bytes each.
+  std::string write_transactions(std::size_t count) && {
+    for (; count > 0; --count) {
+      append_transaction(text_.size() + kMinTransactionSize);
+    }
+    return std::move(text_);
+  }
+
+  /// All transactions but the last are consecutive ones of `pool`, from `write_transactions`.
+  std::string write_document(MessageKey key, std::size_t size, std::string_view pool) && {
     const std::size_t count = std::max<std::size_t>(
         1, (std::max(size, kMaxEnvelopeSize) - kMaxEnvelopeSize) / kMinTransactionSize);
     text_ += fmt::format(
@@ -44,9 +56,13 @@ class PaymentWriter {
         "<NbOfTxs>{}</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>",
         key.gateway, key.aggregator, key.index, key.index / 3600 % 24, key.index / 60 % 60,
         key.index % 60, count);
-    for (std::size_t remaining_count = count; remaining_count > 0; --remaining_count) {
-      append_transaction(text_.size() + count_free_bytes(size, kFooter) / remaining_count);
+    const std::size_t end_offset = text_.size() + (count - 1) * kMinTransactionSize;
+    std::size_t pool_offset =
+        random_.draw_below(pool.size() / kMinTransactionSize) * kMinTransactionSize;
+    while (text_.size() < end_offset) {
+      text_ += pool.substr(std::exchange(pool_offset, 0), end_offset - text_.size());
     }
+    append_transaction(text_.size() + count_free_bytes(size, kFooter));
     text_ += kFooter;
     text_.resize(size);
     return std::move(text_);
@@ -142,7 +158,10 @@ class PaymentWriter {
 }  // namespace
 
 std::string generate_payment_text(std::uint64_t seed, MessageKey key, std::size_t size) {
-  return PaymentWriter(seed, key, size).write_document(key, size);
+  // Drawing every character takes longer than the codecs, and would be measured with them.
+  static const std::string pool =
+      PaymentWriter(0, {}, 0).write_transactions(kPooledTransactionCount);
+  return PaymentWriter(seed, key, size).write_document(key, size, pool);
 }
 
 }  // namespace pullwire::lab
