@@ -58,6 +58,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Uplinks from the routing table, and a multi-homed receiver's replies](uplink-discovery.md) | Current |
 | [Tail probes against Reed-Solomon repair](tail-repair.md) | Current |
 | [Sharing a bottleneck with TCP](tcp-fairness.md) | Current |
+| [The traffic of an idle or refused gateway](idle-traffic.md) | Current |
 | [TCP as a path](tcp-paths.md) | Current |
 | [The sender with a long backlog](bulk-sender.md) | Current |
 | [Slow, paused and killed senders and the memory budget](slow-senders.md) | Current |

@@ -76,6 +76,7 @@ class GreedyHandshake final : public ClientHandshake {
   Instant poll_transmit(Instant now, TransmitQueue& output) override {
     return inner_->poll_transmit(now, output);
   }
+  void set_route_policy(RoutePolicy& policy) override { inner_->set_route_policy(policy); }
   void report_refusal() override { inner_->report_refusal(); }
   std::optional<std::uint64_t> get_client_id() const override { return inner_->get_client_id(); }
   bool has_response() const override { return inner_->has_response(); }

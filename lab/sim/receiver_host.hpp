@@ -81,6 +81,8 @@ class ReceiverHost final : public Host {
   /// No store request executes until `resume_store`. A pause lasts across a restart.
   void pause_store() { is_store_paused_ = true; }
   void resume_store();
+  /// Sets what `authorize` returns for each later handshake.
+  void set_admission(Status admission) { admission_ = std::move(admission); }
   void wake_application() { application_thread_.wake(); }
 
   /// Both require a live process, and wake the threads that take up what the caller changes.
@@ -159,6 +161,7 @@ class ReceiverHost final : public Host {
   std::uint64_t peak_unconsumed_bytes_ = 0;
   Duration extra_store_delay_{};
   bool is_store_paused_ = false;
+  Status admission_;
 };
 
 }  // namespace pullwire::sim

@@ -57,6 +57,8 @@ bool ClientAttempt::handle_datagram(Instant now, const Datagram& datagram) {
   if (route == routes_.end() || is_finished_) {
     return true;
   }
+  schedule_->get_policy().count_bytes(now, route->route,
+                                      datagram.bytes.size() + route->route.get_header_size(), true);
   if (packet->type == HandshakePacketType::version_mismatch) {
     handle_version_mismatch(now, *packet, *route);
   } else if (packet->version != kProtocolVersion) {
@@ -243,7 +245,11 @@ void ClientAttempt::limit_retransmissions(Instant now) {
     }
   }
   if (now >= retransmission_time_ && !answered_routes.empty()) {
-    ClientRoute& route = *answered_routes[retransmission_index_++ % answered_routes.size()];
+    // The current route has just lost the fragments twice, so its turn comes last.
+    const auto current_index = static_cast<std::size_t>(
+        std::ranges::find(answered_routes, current_route_) - answered_routes.begin());
+    retransmission_index_ = retransmission_index_.value_or(current_index) + 1;
+    ClientRoute& route = *answered_routes[*retransmission_index_ % answered_routes.size()];
     route.is_packet_due = true;
     route.omits_fragments = false;
     const Duration interval = kMaxTimeout * std::min(timeout_count_, kMaxBackoffFactor);
@@ -270,7 +276,9 @@ bool ClientAttempt::is_stalled(Instant now) const {
 }
 
 void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output) {
-  if (route.route.is_tcp && !route.is_contacted && !is_stalled(now)) {
+  RoutePolicy& policy = schedule_->get_policy();
+  if (!route.is_contacted && (route.route.is_tcp || policy.is_fallback(route.route)) &&
+      !is_stalled(now)) {
     return;
   }
   HandshakePacket packet{.type = std::exchange(route.is_probe_due, false)
@@ -285,10 +293,18 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
                          : route.is_contacted || schedule_->is_preferred(route.route)
                              ? ProbeSize::hello
                              : ProbeSize::none;
-  if (size == ProbeSize::none) {
+  if (size == ProbeSize::none ||
+      (&route != current_route_ && !policy.take_probe(now, route.route))) {
     return;
   }
   route.is_contacted = true;
+  const auto queue_packet = [&](bool is_padded) {
+    const std::size_t previous_size = output.get_byte_count();
+    queue_handshake_packet(packet, route.route, output, is_padded);
+    policy.count_bytes(now, route.route,
+                       output.get_byte_count() - previous_size + route.route.get_header_size(),
+                       false);
+  };
   // Only the current route gets a whole window.
   std::size_t remaining_count = &route == current_route_ ? kFragmentWindowSize
                                 : state_id_ == 0         ? kMaxHelloFragmentCount
@@ -297,11 +313,11 @@ void ClientAttempt::transmit_packets(Instant now, ClientRoute& route, TransmitQu
                       ? std::nullopt
                       : channel_.find_fragment(route.next_fragment_index);
   if (!fragment) {
-    queue_handshake_packet(packet, route.route, output);
+    queue_packet(false);
   }
   for (; fragment && remaining_count > 0; --remaining_count) {
     packet.fragment = *fragment;
-    queue_handshake_packet(packet, route.route, output, state_id_ == 0);
+    queue_packet(state_id_ == 0);
     packet.type = HandshakePacketType::client_data;
     route.next_fragment_index = fragment->index + 1;
     fragment = channel_.find_fragment(route.next_fragment_index);

@@ -53,7 +53,7 @@ class ClientAttempt {
   /// Reduces the packets of a timeout, since repeated loss may come from an overloaded link.
   void limit_retransmissions(Instant now);
   void restart_timer(Instant now);
-  /// Whether UDP has had its time, so that the TCP routes may be used.
+  /// Whether UDP has had its time, so that the TCP routes and the policy's fallbacks may be used.
   bool is_stalled(Instant now) const;
   void transmit_packets(Instant now, ClientRoute& route, TransmitQueue& output);
   void finish_with_error(ErrorCode code, std::string_view predicate);
@@ -81,7 +81,7 @@ class ClientAttempt {
   unsigned timeout_count_ = 0;
   /// When and where fragments that were lost repeatedly are next sent over UDP.
   Instant retransmission_time_;
-  std::size_t retransmission_index_ = 0;
+  std::optional<std::size_t> retransmission_index_;
 
   std::optional<Result<CompletedHandshake>> result_;
   bool is_request_exposed_ = false;

@@ -48,6 +48,19 @@ struct CompletedHandshake {
   Duration round_trip_time{};
 };
 
+/// Lets a sender restrict the routes of its handshakes. The default restricts nothing.
+class RoutePolicy {
+ public:
+  virtual ~RoutePolicy() = default;
+
+  /// Whether `route` joins a handshake only once the others have stalled, as a TCP route does.
+  virtual bool is_fallback(const Route& /*route*/) const { return false; }
+  /// Returns whether a packet may leave on `route`, which is not the one that has answered last.
+  virtual bool take_probe(Instant /*now*/, const Route& /*route*/) { return true; }
+  virtual void count_bytes(Instant /*now*/, const Route& /*route*/, std::size_t /*wire_size*/,
+                           bool /*is_received*/) {}
+};
+
 /// One attempt by a sender. It tries all its routes, so neither a dead one nor an address
 /// that fails stalls it, and retransmits until it is destroyed.
 class ClientHandshake {
@@ -66,6 +79,8 @@ class ClientHandshake {
   virtual void report_refusal() {}
   /// Returns the `client_id` that answers to it carry, if it has one.
   virtual std::optional<std::uint64_t> get_client_id() const { return std::nullopt; }
+  /// Call it before the first `poll_transmit`. `policy` outlives the handshake.
+  virtual void set_route_policy(RoutePolicy& /*policy*/) {}
 };
 
 class ClientHandshakeFactory {

@@ -6,8 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/address.hpp"
-#include "base/time.hpp"
+#include "handshake/handshake.hpp"
 
 namespace pullwire {
 
@@ -40,6 +39,9 @@ class RouteSchedule {
   RouteSchedule(Instant now, RouteHistory& history, const std::string& receiver_name,
                 const std::vector<Route>& routes);
 
+  void set_policy(RoutePolicy& policy) { policy_ = &policy; }
+  RoutePolicy& get_policy() { return policy_ != nullptr ? *policy_ : default_policy_; }
+
   /// Omits the routes of the addresses that have failed in this handshake.
   std::vector<Route> list_routes() const;
   /// Returns what may go on `route` while the receiver has not answered, and counts it as sent.
@@ -67,6 +69,8 @@ class RouteSchedule {
   bool has_rare_probe_turn(Instant now, const RouteRecord& record) const;
 
   std::vector<Entry> entries_;
+  RoutePolicy* policy_ = nullptr;
+  RoutePolicy default_policy_;
 };
 
 }  // namespace pullwire

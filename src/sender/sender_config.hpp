@@ -53,6 +53,9 @@ struct UplinkConfig {
   /// Describes the TCP connection to a destination. Set for all uplinks, or else for none.
   std::function<SendState(const Address&)> get_tcp_state;
 
+  bool supports_address(const Address& destination) const {
+    return (destination.is_ipv4() ? supports_ipv4 : supports_ipv6) && find_name(destination);
+  }
   bool is_backup_for(const Address& destination) const {
     return destination.is_ipv4() ? is_backup : is_ipv6_backup.value_or(is_backup);
   }

@@ -8,6 +8,7 @@
 #include "base/pause_tracker.hpp"
 #include "base/storage_health.hpp"
 #include "sender/congestion/uplink_controller.hpp"
+#include "sender/handshake_queue.hpp"
 #include "sender/messages/outbox_writer.hpp"
 #include "sender/poll_schedule.hpp"
 #include "sender/sender_config.hpp"
@@ -18,6 +19,9 @@ namespace pullwire {
 struct UplinkState {
   UplinkConfig config;
   std::unique_ptr<UplinkController> controller = make_uplink_controller();
+  /// When the latest outage of a path on it was noticed, and whether nothing has arrived since.
+  Instant outage_time = Instant::min();
+  bool is_down = false;
 };
 
 /// The terms of `Outbox::max_size`.
@@ -61,6 +65,9 @@ struct SenderContext {
   /// How late first handshakes and the polls of a FailoverDetector were answered, and how late the
   /// sender's own timers ran.
   PauseTracker reply_delays;
+  IdleBudget idle_budget;
+  HandshakeQueue handshake_queue{false};
+  HandshakeQueue backup_handshake_queue{true};
   PollSchedule poll_schedule;
   OutboxWriter outbox;
   /// False only if `MessageLedger::may_need_read` is false for every connection.
@@ -83,6 +90,9 @@ struct SenderContext {
   ReceiverPacket packet;
   WallClock read_wall_clock;
 
+  HandshakeQueue& get_handshake_queue(bool is_backup) {
+    return is_backup ? backup_handshake_queue : handshake_queue;
+  }
   std::uint64_t read_expiry_clock() const { return to_expiry_time(read_wall_clock()); }
 };
 

@@ -90,7 +90,7 @@ void ReceiverPath::write_ack(Instant now, std::uint8_t path_index, ByteWriter& w
 
 PathStatistics ReceiverPath::get_statistics(Instant now) const {
   return {.remote_address = to_string(get_route().remote),
-          .usable = now < highest_arrival_time_ + 2 * kKeepAliveInterval,
+          .usable = now < highest_arrival_time_ + 2 * kKeepAliveInterval + keep_alive_delay_,
           .packets = packet_count_,
           .bytes = byte_count_,
           .tcp = get_route().is_tcp};

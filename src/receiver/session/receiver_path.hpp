@@ -22,6 +22,7 @@ class ReceiverPath {
                      RandomSource& random);
   /// Puts the ack into the next control packet, although no new packet has arrived.
   void repeat_ack() { ack_repeat_count_ = std::max(ack_repeat_count_, 1U); }
+  void set_keep_alive_delay(Duration delay) { keep_alive_delay_ = delay; }
   void handle_response(std::uint64_t token);
   /// Returns to the last validated address if the current one has not echoed its challenge in time,
   /// as when a copy of a packet came first from a forged address. Call it before sending.
@@ -44,6 +45,8 @@ class ReceiverPath {
   /// Wire bytes that may go to `route_` while it is not validated.
   std::uint64_t amplification_credit_ = 0;
   Instant highest_arrival_time_;
+  /// See StatusFrame::path_keep_alive_delay.
+  Duration keep_alive_delay_{};
   std::uint32_t ack_repeat_count_ = 0;
   std::uint64_t packet_count_ = 0;
   std::uint64_t byte_count_ = 0;

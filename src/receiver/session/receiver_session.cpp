@@ -17,6 +17,9 @@ constexpr std::size_t kMinControlSize = 176;
 
 constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
+/// A session without data for this long gets new conditional credit only with the replies to its
+/// keep-alives. Otherwise each burst of other senders would cost it two packets.
+constexpr Duration kOfferTime = 20s;
 /// A session that was heard this recently shares its sender name's weight and allowance.
 constexpr Duration kActiveTime = 1s;
 /// A status that arrives this long after one with a higher number is rarely just reordered.
@@ -36,6 +39,7 @@ ReceiverSession::ReceiverSession(Instant now, ShardContext& context, SenderRecor
       peer_(std::move(setup.peer)),
       start_time_(now),
       receive_time_(now),
+      data_time_(now),
       sender_clock_(context.queue.to_boot_time(now)),
       paths_(1),
       credit_(context, sender, setup.account),
@@ -127,6 +131,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   }
   ++context_.statistics.packets_received;
   receive_time_ = now;
+  data_time_ = packet.data.empty() ? data_time_ : now;
   latest_path_index_ = header.path_index;
   if (packet.status) {
     update_clocks(datagram.arrival_time);
@@ -233,6 +238,7 @@ Status ReceiverSession::handle_frames(Instant now, const Datagram& datagram,
     }
     status_ = *packet.status;
     status_time_ = now;
+    paths_[path_index].set_keep_alive_delay(status_.path_keep_alive_delay);
     // Credit expires from the echo on, so after a slow path's it could expire before it arrives.
     const Duration echo_age = datagram.arrival_time - echo_.arrival_time;
     if (path_index == echo_.path_index || status_.timestamp > echo_.timestamp + echo_age ||
@@ -319,6 +325,7 @@ std::vector<PathStatistics> ReceiverSession::get_path_statistics(Instant now) co
     if (paths_[index].is_known()) {
       PathStatistics& path = statistics.emplace_back(paths_[index].get_statistics(now));
       path.index = index;
+      path.usable &= !is_silent(now);
       path.round_trip_time = index == status_.reply_path ? status_.round_trip_time : Duration();
     }
   }
@@ -346,7 +353,8 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
     const Duration silence = session == this ? 0s : now - session->receive_time_;
     active_count += silence < kActiveTime ? 1 : 0;
     live_count +=
-        silence < (session->connections_.empty() ? kActiveTime : 2 * kKeepAliveInterval) ? 1 : 0;
+        silence < kActiveTime || (!session->connections_.empty() && !session->is_silent(now)) ? 1
+                                                                                              : 0;
   }
   // A killed sender's session lasts until its timeout, and must not keep its share for that long.
   const std::size_t cap_share_count = connections_.empty() ? sender_.sessions.size() : live_count;
@@ -382,9 +390,9 @@ void ReceiverSession::withdraw_conditional_credit(Instant now) {
 }
 
 Status ReceiverSession::run_checks(Instant now) {
-  if (now > receive_time_ + kReceiverIdleTimeout) {
-    return Error{ErrorCode::timeout,
-                 fmt::format("no packet arrived for {} s", kReceiverIdleTimeout / 1s)};
+  if (const Duration timeout = kReceiverIdleTimeout + status_.session_keep_alive_delay;
+      now > receive_time_ + timeout) {
+    return Error{ErrorCode::timeout, fmt::format("no packet arrived for {} s", timeout / 1s)};
   }
   if (now - start_time_ >= peer_.valid_for) {
     return make_session_expiry_error();
@@ -405,8 +413,8 @@ Status ReceiverSession::run_checks(Instant now) {
     schedule_control(now);
   }
   if (status_.number != 0 &&
-      (is_window_outdated ||
-       (credit_.has_new_offer() && now > control_send_time_ + kWindowRepeatInterval))) {
+      (is_window_outdated || (now < data_time_ + kOfferTime && credit_.has_new_offer() &&
+                              now > control_send_time_ + kWindowRepeatInterval))) {
     schedule_control(now);
   }
   return {};

@@ -36,6 +36,10 @@ class ReceiverSession {
   /// Call it when the handshake's reply leaves, since the sender's session clock starts with that.
   void start_clock(Instant now);
   Instant get_receive_time() const { return receive_time_; }
+  /// Returns whether a keep-alive is overdue by kKeepAliveInterval.
+  bool is_silent(Instant now) const {
+    return now >= receive_time_ + 2 * kKeepAliveInterval + status_.session_keep_alive_delay;
+  }
   /// Returns what the sender last reported, or 0.
   Duration get_round_trip_time() const { return status_.round_trip_time; }
 
@@ -113,6 +117,8 @@ class ReceiverSession {
   /// The zero of the session clock.
   Instant start_time_;
   Instant receive_time_;
+  /// When data last arrived, or the session began.
+  Instant data_time_;
   LeaseEstimator lease_;
   SenderSessionClock sender_clock_;
 

@@ -66,8 +66,7 @@ bool TcpUplink::read_datagrams(const BatchHandler& handle_batch) {
     has_more |= input_.has_more;
     const Instant now = read_clock();
     if (!input_.datagrams.empty()) {
-      destination.receive_time = now;
-      destination.failure_time = kNever;
+      destination.unanswered_time = destination.failure_time = kNever;
       handle_batch(input_.datagrams);
     }
     flush_stream(now, destination);
@@ -78,7 +77,7 @@ bool TcpUplink::read_datagrams(const BatchHandler& handle_batch) {
 void TcpUplink::write_datagrams(Instant now, const TransmitQueue& queue) {
   for (auto entry = destinations_.begin(); entry != destinations_.end();) {
     Destination& destination = entry->second;
-    if (destination.stream && now > destination.receive_time + kSilenceTimeout) {
+    if (destination.stream && now - kSilenceTimeout > destination.unanswered_time) {
       close_stream(now, destination);
     }
     const bool is_unused = !destination.stream && now > destination.retry_time + kSilenceTimeout;
@@ -91,11 +90,12 @@ void TcpUplink::write_datagrams(Instant now, const TransmitQueue& queue) {
     Destination& destination = destinations_[transmit.route.remote];
     if (!destination.stream && now >= destination.retry_time) {
       destination.stream = open_stream(transmit.route, destination.needs_small_segments);
-      destination.receive_time = now;
+      destination.unanswered_time = kNever;
       destination.retry_time = now + kMinRetryDelay;
     }
     if (destination.stream) {
       destination.stream->queue_transmit(queue, transmit);
+      destination.unanswered_time = std::min(destination.unanswered_time, now);
     }
   }
   for (auto& [remote, destination] : destinations_) {

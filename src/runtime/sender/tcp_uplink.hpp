@@ -23,8 +23,8 @@ class TcpUplink final : public Datapath {
  private:
   struct Destination {
     std::optional<TcpStream> stream;
-    /// When `stream` was opened or last had a datagram.
-    Instant receive_time;
+    /// When the first datagram was written to `stream` since one arrived.
+    Instant unanswered_time = kNever;
     /// The bytes of `stream` that the peer's kernel has acknowledged, with 1 for the SYN.
     std::uint64_t acked_bytes = 0;
     /// The first failure since a datagram arrived.

@@ -41,6 +41,8 @@ struct Attachment {
   std::optional<Error> error;
   /// Whether it ended because nothing answered, so that a further attempt needs no backoff.
   bool was_unanswered = false;
+  /// Whether it ended without a packet, because the receiver has been refusing handshakes.
+  bool was_skipped = false;
   /// `SenderSession::get_lease_time` if it ended with its session.
   Instant lease_time = kNever;
   /// Whether it ended because of a revert.

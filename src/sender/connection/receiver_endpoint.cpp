@@ -17,9 +17,6 @@ constexpr Duration kAttachTimeout = 20s;
 constexpr Duration kMaxAttachDeferral = 3s;
 /// The first resolution of a name may take this long before the lack of an address is an error.
 constexpr Duration kResolutionTimeout = 500ms;
-/// After a refusal, a handshake uses the backup uplinks only if the others are silent for this
-/// long.
-constexpr Duration kBackupHandshakeDelay = 1s;
 constexpr int kHandshakeRoundTripCount = 3;
 /// Covers the time between a connection's detach and its next attach.
 constexpr Duration kUnusedSessionTimeout = 5s;
@@ -66,9 +63,8 @@ std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
     for (std::uint32_t index = 0; index < kMaxPathCount; ++index) {
       const auto& uplink = context_.uplinks[index];
       const Route route{.socket_index = index, .remote = address};
-      if (uplink && routes.size() < max_count &&
-          (address.is_ipv4() ? uplink->config.supports_ipv4 : uplink->config.supports_ipv6) &&
-          uplink->config.find_name(address) && std::ranges::find(routes, route) == routes.end()) {
+      if (uplink && routes.size() < max_count && uplink->config.supports_address(address) &&
+          std::ranges::find(routes, route) == routes.end()) {
         routes.push_back(route);
       }
     }
@@ -98,19 +94,20 @@ void ReceiverEndpoint::set_addresses(const std::vector<Address>& addresses) {
 
 void ReceiverEndpoint::update_routes(Instant now) {
   have_addresses_changed_ = false;
+  handshake_limiter_.clear_failures();
+  update_paths(now);
+}
+
+void ReceiverEndpoint::update_paths(Instant now) {
   if (session_) {
     const std::vector<Route> routes = list_routes(kMaxPathCount);
     session_->set_routes(now, tcp_fallback_ ? tcp_fallback_->select_routes(routes) : routes);
   }
   if (handshake_) {
-    restart_handshake(now);
+    handshake_->attachment->id.reset();
+    handshake_->attachment->start_time = now;
+    handshake_.reset();
   }
-}
-
-void ReceiverEndpoint::restart_handshake(Instant now) {
-  handshake_->attachment->id.reset();
-  handshake_->attachment->start_time = now;
-  handshake_.reset();
 }
 
 void ReceiverEndpoint::add_attachment(Attachment& attachment) {
@@ -204,6 +201,7 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   if (packet != nullptr) {
     receive_time_ = now;
     reset_detector_.handle_valid_packet();
+    handshake_limiter_.set_uses_backups(session_->get_paths().uses_backups());
     black_hole_detector_.handle_valid_packet(now, *session_);
     handle_packet(now, *packet);
   }
@@ -266,6 +264,7 @@ void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
     handle_refusal(now, attachment, reply.error());
     return;
   }
+  handshake_limiter_.clear_failures();
   ConnectionSet& connections = session_->get_connections();
   if (attachment.ledger != nullptr) {
     attachment.connection =
@@ -297,8 +296,8 @@ Instant ReceiverEndpoint::start_attaches(Instant now) {
     }
     const Instant deferral_end_time = attachment->start_time + kMaxAttachDeferral;
     if (attachment->needs_handshake) {
-      if (!handshake_) {
-        start_handshake(now, *attachment);
+      if (!handshake_ && !start_handshake(now, *attachment)) {
+        return now;
       }
     } else if (store_monitor_.has_failed() && attachment->ledger != nullptr &&
                now < deferral_end_time) {
@@ -310,15 +309,17 @@ Instant ReceiverEndpoint::start_attaches(Instant now) {
   return deadline;
 }
 
-void ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
+bool ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   std::vector<Route> routes = list_routes(SIZE_MAX);
   if (routes.empty()) {
-    return;
+    return true;
   }
-  // A refusal can last for months, and a backup uplink may be metered.
-  const bool omits_backups =
-      std::exchange(was_refused_, false) && !is_backup(routes.front()) &&
-      std::erase_if(routes, [&](const Route& route) { return is_backup(route); }) != 0;
+  if (!handshake_limiter_.begin_handshake(now)) {
+    attachment.was_skipped = true;
+    end_attachment(now, attachment,
+                   {ErrorCode::closed, "the receiver has just refused a handshake"});
+    return false;
+  }
   if (has_tcp_uplinks()) {
     for (const Route& route : std::vector(routes)) {
       routes.push_back(select_transport(route, true));
@@ -329,7 +330,9 @@ void ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   handshake_ = {
       context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
                                           encode_handshake_request({attachment.make_request()})),
-      &attachment, omits_backups ? now + kBackupHandshakeDelay : kNever};
+      &attachment};
+  handshake_->client->set_route_policy(handshake_limiter_);
+  return true;
 }
 
 void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result) {
@@ -341,7 +344,11 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   if (attach_reply && !reply->session) {
     attach_reply = Error{ErrorCode::protocol, "the handshake reply has no session id"};
   }
-  was_refused_ = !attach_reply && !(result && is_backup(result->peer.route));
+  if (attach_reply) {
+    handshake_limiter_.clear_failures();
+  } else {
+    handshake_limiter_.record_failure(now, attach_reply.error());
+  }
   if (result && !attach_reply) {
     handshake_->client->report_refusal();
   }
@@ -375,7 +382,7 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
   }
   session_ = std::make_unique<SenderSession>(now, context_, std::move(*result), *reply->session);
   handle_reply(now, attachment, std::move(attach_reply));
-  update_routes(now);
+  update_paths(now);
 }
 
 Instant ReceiverEndpoint::check_session(Instant now) {
@@ -431,15 +438,18 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
                                               handshake_->client->get_client_id());
     }
     attachment->was_unanswered = has_route;
-    end_attachment(
-        now, *attachment,
+    const Error error =
         has_route ? Error{ErrorCode::timeout,
                           fmt::format("the {} with {} {} within {:.1f} s",
                                       session_ ? "attach" : "handshake", receiver_.name,
                                       has_response ? "did not finish" : "got no answer",
                                       to_seconds(timeout))}
                   : Error{ErrorCode::network,
-                          fmt::format("no uplink can reach an address of {}", receiver_.name)});
+                          fmt::format("no uplink can reach an address of {}", receiver_.name)};
+    if (handshake_ && handshake_->attachment == attachment) {
+      handshake_limiter_.record_failure(now, error);
+    }
+    end_attachment(now, *attachment, error);
     return now;
   }
   return deadline;
@@ -453,26 +463,23 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
   if (session_) {
     deadline = start_attaches(now);
     if (tcp_fallback_ && tcp_fallback_->update_state(now, *session_, context_.has_urgent_lane)) {
-      update_routes(now);
+      update_paths(now);
     }
     deadline = std::min(deadline, session_->poll_transmit(now, output));
     deadline = std::min(deadline, check_session(now));
-  } else if (!handshake_ && !attachments_.empty()) {
-    start_handshake(now, *attachments_.front());
+  } else if (!handshake_ && !attachments_.empty() && !start_handshake(now, *attachments_.front())) {
+    deadline = now;
   }
   if (handshake_) {
+    handshake_limiter_.set_has_messages(
+        std::ranges::any_of(attachments_, [](const Attachment* attachment) {
+          return attachment->ledger != nullptr && attachment->ledger->count_pending_messages() != 0;
+        }));
     deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));
     if (auto result = handshake_->client->take_result()) {
       finish_handshake(now, std::move(*result));
       return now;
     }
-    const Instant backup_time =
-        handshake_->client->has_response() ? kNever : handshake_->backup_time;
-    if (now >= backup_time) {
-      restart_handshake(now);
-      return now;
-    }
-    deadline = std::min(deadline, backup_time);
   }
   if (close_packets_.get_byte_count() != 0) {
     output.move_datagrams(close_packets_);

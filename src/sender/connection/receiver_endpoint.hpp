@@ -3,6 +3,7 @@
 
 #include "sender/connection/attachment.hpp"
 #include "sender/connection/failover_policy.hpp"
+#include "sender/connection/handshake_limiter.hpp"
 #include "sender/connection/reset_detector.hpp"
 #include "sender/connection/response_timeout.hpp"
 #include "sender/connection/store_monitor.hpp"
@@ -68,14 +69,14 @@ class ReceiverEndpoint {
   struct Handshake {
     std::unique_ptr<ClientHandshake> client;
     Attachment* attachment;
-    /// When it starts again with the backup uplinks, unless it has an answer.
-    Instant backup_time = kNever;
   };
 
   /// Returns up to `max_count` UDP routes, those to the session's address first.
   std::vector<Route> list_routes(std::size_t max_count) const;
   bool is_backup(const Route& route) const;
   bool has_tcp_uplinks() const;
+  /// Gives the session its current routes, and restarts a handshake.
+  void update_paths(Instant now);
   void handle_packet(Instant now, const ReceiverPacket& packet);
   void handle_reply(Instant now, Attachment& attachment, Result<AttachReply> reply);
   /// A session that no other connection uses ends, so that a handshake can find another address.
@@ -85,8 +86,8 @@ class ReceiverEndpoint {
 
   /// Sends the requests that are due in the session. Returns when it should next be called.
   Instant start_attaches(Instant now);
-  void start_handshake(Instant now, Attachment& attachment);
-  void restart_handshake(Instant now);
+  /// Returns false if it has ended `attachment` instead.
+  bool start_handshake(Instant now, Attachment& attachment);
   void finish_handshake(Instant now, Result<CompletedHandshake> result);
   /// These return when they should next be called.
   Instant check_session(Instant now);
@@ -99,8 +100,7 @@ class ReceiverEndpoint {
   std::vector<Attachment*> attachments_;
   bool has_change_ = false;
   bool has_had_session_ = false;
-  /// Whether the latest handshake was refused, other than over a backup uplink.
-  bool was_refused_ = false;
+  HandshakeLimiter handshake_limiter_{context_};
   ResponseTimeout response_timeout_;
 
   /// Both exist only for `Attachment::needs_handshake`.

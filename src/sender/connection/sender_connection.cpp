@@ -482,7 +482,9 @@ bool SenderConnection::waits_for_store(Instant now) {
 }
 
 void SenderConnection::handle_failed_attach(Instant now, const Error& error, bool was_unanswered) {
-  report_event(EventKind::connect_failed, receiver_index_, error);
+  if (!attachment_->was_skipped) {
+    report_event(EventKind::connect_failed, receiver_index_, error);
+  }
   if (error.code == ErrorCode::superseded && error.message.ends_with(kNewerAttachText)) {
     handle_revert(RevertedEnd::sender);
   } else if (error.code == ErrorCode::superseded) {

@@ -25,6 +25,7 @@ class ConnectionSet final : public PacketObserver {
   auto end() const { return connections_.end(); }
   /// Counts the attaching connections too.
   std::size_t size() const { return connections_.size() + attaches_.size(); }
+  bool has_connections() const { return !connections_.empty(); }
   /// Returns null for an id that is not attached.
   AttachedConnection* find_connection(ConnectionId id) const;
 

@@ -7,6 +7,9 @@ namespace {
 /// requests at least this often.
 constexpr Duration kActivityInterval = 1s;
 constexpr Duration kIdleMtuProbeDelay = 30s;
+/// A session without connections may last only for a diagnostic attach, and many may follow it. It
+/// leaves its backup uplinks alone for this long.
+constexpr Duration kFirstBackupProbeDelay = 10s;
 
 }  // namespace
 
@@ -35,6 +38,7 @@ Instant ControlTransmitter::send_control(Instant now, TransmitQueue& output) {
     state_.connections.repeat_requests();
     poll_time_ = now;
   }
+  update_roles(now);
   const Instant request_time = request_credit(now);
   send_due_frames(now, output);
   const bool are_probes_due = std::exchange(are_probes_due_, false);
@@ -55,6 +59,38 @@ Instant ControlTransmitter::send_control(Instant now, TransmitQueue& output) {
     allowance_.count_packet(now, state_.window.control_interval);
     run_task(now, task, output);
   }
+}
+
+bool ControlTransmitter::is_active(Instant now) const {
+  return !is_presumed_reset_ &&
+         (now < state_.data_send_time + kActivityInterval || state_.connections.is_waiting());
+}
+
+void ControlTransmitter::update_roles(Instant now) {
+  const PathSet& paths = state_.paths;
+  const bool is_session_active =
+      is_active(now) || now < start_time_ + kActivityInterval || state_.context.is_diagnostic;
+  // While no path is usable, the reply path is the one that has worked last.
+  const SenderPath* main_path =
+      paths.get_control_path() != nullptr ? paths.get_control_path() : &paths.get_reply_path();
+  for (const auto& path : paths) {
+    if (path->is_retired()) {
+      continue;
+    }
+    PathRole role = path->is_usable() ? PathRole::spare : PathRole::dead;
+    if (path->is_backup() && !paths.uses_backups() && !state_.context.is_diagnostic) {
+      role = PathRole::backup;
+    } else if (is_session_active) {
+      role = PathRole::active;
+    } else if (path.get() == main_path && state_.connections.has_connections()) {
+      role = PathRole::main;
+    }
+    path->get_keep_alive().set_role(now, role);
+  }
+}
+
+bool ControlTransmitter::is_unused_backup(const SenderPath& path) const {
+  return path.get_keep_alive().get_role() == PathRole::backup && !path.has_sent();
 }
 
 Instant ControlTransmitter::request_credit(Instant now) {
@@ -103,24 +139,33 @@ ControlTransmitter::Task ControlTransmitter::find_next_task(Instant now) const {
     }
     add_task({get_poll_time(), Task::Kind::poll});
   }
-  const bool is_active =
-      !is_presumed_reset_ && (is_waiting || now < state_.data_send_time + kActivityInterval);
+  const bool is_session_active = is_active(now);
+  const Instant outage_time = paths.get_outage_time();
   for (const auto& path : paths) {
-    ProbeUrgency urgency = is_active ? ProbeUrgency::active : ProbeUrgency::idle;
-    if (is_active && !path->is_usable() && !paths.has_substitute(*path)) {
+    // A backup is of no interest before a path of another uplink has failed.
+    const bool is_active_path =
+        is_session_active &&
+        (path->get_keep_alive().get_role() != PathRole::backup || !paths.has_data_path());
+    ProbeUrgency urgency = is_active_path ? ProbeUrgency::active : ProbeUrgency::idle;
+    if (is_active_path && !path->is_usable() && !paths.has_substitute(*path)) {
       urgency = ProbeUrgency::needed;
     }
-    add_task({path->get_probe_time(urgency, paths.get_reply_path(), state_.get_ack_delay()),
+    const bool is_postponed =
+        is_unused_backup(*path) && !state_.connections.has_connections() && paths.has_data_path();
+    add_task({std::max(path->get_probe_time(urgency, paths.get_reply_path(), state_.get_ack_delay(),
+                                            outage_time),
+                       is_postponed ? start_time_ + kFirstBackupProbeDelay : Instant::min()),
               Task::Kind::probe, path.get()});
     if (!path->is_usable() || path->get_route().is_tcp) {
       continue;
     }
     const bool is_diagnostic = state_.context.is_diagnostic;
     const Instant probe_time = path->get_mtu_search().get_probe_time(!is_diagnostic);
-    if (is_active || is_diagnostic) {
+    if (is_active_path || is_diagnostic) {
       add_task({probe_time, Task::Kind::mtu_probe, path.get()});
     } else if (path->drops_full_packets()) {
-      add_task({probe_time + kIdleMtuProbeDelay, Task::Kind::mtu_probe, path.get()});
+      add_task({probe_time + std::max(kIdleMtuProbeDelay, path->get_keep_alive().get_interval()),
+                Task::Kind::mtu_probe, path.get()});
     }
   }
   return next;
@@ -151,22 +196,22 @@ void ControlTransmitter::send_due_frames(Instant now, TransmitQueue& output) {
   SenderPath* path = state_.paths.get_control_path();
   while (path != nullptr && (writer_.is_status_due() || state_.connections.has_due_frames())) {
     PacketBuilder builder = writer_.start_packet(*path, kBaseDatagramSize, output);
-    writer_.write_status(now, builder.get_writer());
+    writer_.write_status(now, *path, builder.get_writer());
     state_.connections.write_due_frames(now, builder.get_writer());
     writer_.finish_packet(now, *path, builder);
   }
 }
 
 void ControlTransmitter::send_probe(Instant now, SenderPath& path, TransmitQueue& output) {
+  path.mark_probe_sent(now);
   PacketBuilder builder = writer_.start_packet(path, kBaseDatagramSize, output);
   write_frame(builder.get_writer(), FrameType::ping);
   if (const auto token = std::exchange(path.pending_challenge, std::nullopt)) {
     write_frame(builder.get_writer(), FrameType::path_response, *token);
   }
-  writer_.write_status(now, builder.get_writer(), true);
+  writer_.write_status(now, path, builder.get_writer(), true);
   writer_.finish_packet(now, path, builder);
   output.mark_probe();
-  path.mark_probe_sent(now);
 }
 
 void ControlTransmitter::send_mtu_probe(Instant now, SenderPath& path, TransmitQueue& output) {
@@ -183,9 +228,9 @@ void ControlTransmitter::send_mtu_probe(Instant now, SenderPath& path, TransmitQ
 
 void ControlTransmitter::send_close(Instant now, const Error& error, TransmitQueue& output) {
   for (const auto& path : state_.paths) {
-    if (!path->is_retired()) {
+    if (!path->is_retired() && !is_unused_backup(*path)) {
       PacketBuilder builder = writer_.start_packet(*path, kBaseDatagramSize, output);
-      writer_.write_status(now, builder.get_writer());
+      writer_.write_status(now, *path, builder.get_writer());
       write_frame(builder.get_writer(), CloseFrame{.error = error});
       state_.connections.write_report(now, builder.get_writer());
       writer_.finish_packet(now, *path, builder);

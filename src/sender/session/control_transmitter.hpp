@@ -11,7 +11,7 @@ namespace pullwire {
 class ControlTransmitter {
  public:
   ControlTransmitter(Instant now, SessionState& state, SessionWriter& writer)
-      : state_(state), writer_(writer), progress_time_(now) {}
+      : state_(state), writer_(writer), start_time_(now), progress_time_(now) {}
 
   /// Restarts the backoff of the polls.
   void mark_progress(Instant now);
@@ -36,6 +36,11 @@ class ControlTransmitter {
     SenderPath* path = nullptr;
   };
 
+  /// Returns whether the session waits for the receiver, or has just sent data.
+  bool is_active(Instant now) const;
+  void update_roles(Instant now);
+  /// Returns whether `path` is a backup that has carried no packet yet.
+  bool is_unused_backup(const SenderPath& path) const;
   /// Asks for a status if the demand has risen. Returns when a postponed one is due.
   Instant request_credit(Instant now);
   Instant get_poll_time() const;
@@ -50,6 +55,7 @@ class ControlTransmitter {
   ControlAllowance allowance_;
   /// From 0 to 1. Sessions whose packets were lost together must not repeat them together.
   double phase_ = state_.context.random.draw_fraction();
+  Instant start_time_;
   Instant progress_time_;
   Instant poll_time_;
   std::uint32_t poll_count_ = 0;

@@ -61,7 +61,7 @@ DataTransmitter::Allowance DataTransmitter::choose_allowance(std::uint64_t wire_
 
 void DataTransmitter::send_status_packet(Instant now, SenderPath& path, TransmitQueue& output) {
   PacketBuilder builder = writer_.start_packet(path, kBaseDatagramSize, output);
-  writer_.write_status(now, builder.get_writer());
+  writer_.write_status(now, path, builder.get_writer());
   writer_.finish_packet(now, path, builder);
 }
 
@@ -172,7 +172,7 @@ std::uint32_t DataTransmitter::send_data_packet(Instant now, SenderPath& path, b
       path, max_size - (conditions.may_need_repair() ? kRepairHeaderExcess : 0), output);
   ByteWriter& writer = builder.get_writer();
   if (with_status && credit >= kBaseDatagramSize) {
-    writer_.write_status(now, writer);
+    writer_.write_status(now, path, writer);
   }
   const std::span<std::byte> spend_frame = writer.claim_bytes(kSpendFrameSize);
   const Interval positions =

@@ -149,6 +149,18 @@ bool PathSet::is_data_path(const SenderPath& path) const {
          !(avoids_black_holes_ && path.drops_full_packets());
 }
 
+bool PathSet::has_data_path() const {
+  return std::ranges::any_of(paths_, [&](const auto& path) { return is_data_path(*path); });
+}
+
+Instant PathSet::get_outage_time() const {
+  Instant time = control_path_ == nullptr ? kNever : Instant::min();
+  for (const auto& path : paths_) {
+    time = std::max(time, path->get_outage_time());
+  }
+  return time;
+}
+
 bool PathSet::has_substitute(const SenderPath& path) const {
   return std::ranges::any_of(paths_, [&](const auto& other) {
     return is_data_path(*other) &&

@@ -38,6 +38,10 @@ class PathSet {
   /// Returns the bytes per second that the data paths can offer this session.
   double get_offered_rate() const { return offered_rate_; }
   bool uses_backups() const { return uses_backups_; }
+  bool has_data_path() const;
+  /// Returns the start of the latest outage of a path that has not ended, kNever while no path is
+  /// usable, or Instant::min().
+  Instant get_outage_time() const;
   /// Returns whether a data path is at least as fast as `path` was.
   bool has_substitute(const SenderPath& path) const;
 

@@ -9,11 +9,8 @@ constexpr std::uint32_t kWriteOffRepeats = 3;
 /// The packets of the message that stands for all when loss is weighed against delay.
 constexpr double kTypicalPacketCount = 8;
 constexpr Duration kTimerGranularity = 1ms;
-
-/// Sessions that opened together must not send their keep-alives together.
-Duration draw_keep_alive_interval(RandomSource& random) {
-  return from_seconds(to_seconds(kKeepAliveInterval) * (1 + random.draw_fraction()) / 2);
-}
+/// A receiver closes a TCP connection that is silent for kReceiverIdleTimeout.
+constexpr Duration kMaxTcpKeepAliveInterval = kReceiverIdleTimeout - kKeepAliveInterval;
 
 }  // namespace
 
@@ -26,7 +23,7 @@ SenderPath::SenderPath(std::uint8_t index, const Route& route, SenderContext& co
       uplink_(context.uplinks[route.socket_index]),
       initial_round_trip_time_(initial_round_trip_time),
       mtu_search_(route.get_header_size()),
-      keep_alive_interval_(draw_keep_alive_interval(context.random)),
+      keep_alive_(context.idle_budget, context.random),
       write_off_{.path_index = index} {
   select_controller();
 }
@@ -50,6 +47,7 @@ SenderPath::~SenderPath() {
 void SenderPath::retire(Instant now) {
   write_off_flight(now);
   is_retired_ = true;
+  keep_alive_.set_role(now, PathRole::active);
 }
 
 void SenderPath::reassign(Instant now, const Route& route) {
@@ -107,6 +105,8 @@ void SenderPath::add_packet(SentPacket packet, Duration ack_timeout) {
   sent_packets_.add_packet(packet);
 
   send_time_ = packet.send_time;
+  // TCP acknowledges the reply, and its first segment may be a SYN.
+  keep_alive_.add_bytes(packet.wire_size + (route_.is_tcp ? 2 * route_.get_header_size() : 0));
   ++statistics_.packets;
   statistics_.bytes += packet.wire_size;
   ++context_.statistics.packets_sent;
@@ -130,6 +130,7 @@ bool SenderPath::handle_ack(Instant now, const AckFrame& frame, Instant arrival_
   is_usable_ |= frame.ranges[0].end >= overdue_end_;
   timeout_count_ = 0;
   has_worked_ = true;
+  uplink_->is_down = false;
   ack_time_ = now;
   if (highest->is_mtu_probe) {
     return false;
@@ -246,6 +247,12 @@ void SenderPath::handle_timeout(Instant now) {
   if (timeout_count_++ == 0) {
     failure_time_ = now;
   }
+  if (timeout_count_ == kTimeoutsOfOutage + 1 && has_worked_) {
+    // The cause may be the uplink, which other sessions would notice much later.
+    uplink_->outage_time = now;
+    uplink_->is_down = true;
+    context_.poll_schedule.request_full_poll();
+  }
 }
 
 void SenderPath::detect_losses(Instant now) {
@@ -254,20 +261,26 @@ void SenderPath::detect_losses(Instant now) {
 }
 
 Instant SenderPath::get_probe_time(ProbeUrgency urgency, const SenderPath& reply_path,
-                                   Duration ack_delay) const {
+                                   Duration ack_delay, Instant outage_time) const {
   if (is_retired_) {
     return kNever;
   }
   if (exposure_.needs_probe()) {
     return send_time_;
   }
+  const bool follows_outage =
+      send_time_ < outage_time ||
+      (keep_alive_.get_role() == PathRole::main && send_time_ < uplink_->outage_time);
+  const Duration keep_alive_interval = urgency != ProbeUrgency::idle || follows_outage
+                                           ? keep_alive_.get_min_interval()
+                                           : keep_alive_.get_interval();
   const Duration max_interval =
-      urgency == ProbeUrgency::idle ? keep_alive_interval_ : kMaxPollInterval;
+      urgency == ProbeUrgency::idle ? keep_alive_interval : kMaxPollInterval;
   if (is_usable_) {
     // Data avoids a path that has become slow or lossy, so only probes can show its recovery.
     const bool is_degraded =
         losses_.is_degraded() || get_round_trip_time(reply_path) / 2 > get_step_threshold();
-    return can_reply_ ? send_time_ + (is_degraded ? max_interval : keep_alive_interval_)
+    return can_reply_ ? send_time_ + (is_degraded ? max_interval : keep_alive_interval)
                       : probe_send_time_ + max_interval;
   }
   // The interval grows with the length of the outage. Losses come in runs of packets, so a path
@@ -278,12 +291,13 @@ Instant SenderPath::get_probe_time(ProbeUrgency urgency, const SenderPath& reply
     return send_time_ + std::min(ack_delay + outage / 8, max_interval);
   }
   const Duration interval = urgency == ProbeUrgency::idle ? outage : outage / 8;
-  return has_unanswered_packet() ? kNever : send_time_ + std::min(interval, keep_alive_interval_);
+  return has_unanswered_packet() ? kNever : send_time_ + std::min(interval, keep_alive_interval);
 }
 
 void SenderPath::mark_probe_sent(Instant now) {
   probe_send_time_ = now;
-  keep_alive_interval_ = draw_keep_alive_interval(context_.random);
+  keep_alive_.start_interval(
+      now, route_.is_tcp && is_usable_ ? kMaxTcpKeepAliveInterval : kMaxKeepAliveInterval);
 }
 
 std::optional<WriteOffFrame> SenderPath::take_write_off() {

@@ -9,8 +9,12 @@
 #include "sender/congestion/rate_sampler.hpp"
 #include "sender/sender_context.hpp"
 #include "sender/session/burst_exposure.hpp"
+#include "sender/session/keep_alive.hpp"
 
 namespace pullwire {
+
+/// One timeout is usually a lost packet. After this many in a row the path counts as down.
+inline constexpr std::uint32_t kTimeoutsOfOutage = 2;
 
 /// How soon a session needs to know the state of a path.
 enum class ProbeUrgency : std::uint8_t {
@@ -104,9 +108,18 @@ class SenderPath final : private PacketObserver {
   /// Returns, once, whether a packet was lost while the path was usable.
   bool take_loss_flag() { return std::exchange(has_new_loss_, false); }
 
-  /// Returns when the path needs a probe.
-  Instant get_probe_time(ProbeUrgency urgency, const SenderPath& reply_path,
-                         Duration ack_delay) const;
+  KeepAlive& get_keep_alive() { return keep_alive_; }
+  const KeepAlive& get_keep_alive() const { return keep_alive_; }
+  bool has_sent() const { return send_time_ != Instant::min(); }
+  /// Returns when its current outage began, or Instant::min().
+  Instant get_outage_time() const {
+    return has_worked_ && !is_retired_ && timeout_count_ >= kTimeoutsOfOutage ? failure_time_
+                                                                              : Instant::min();
+  }
+  /// Returns when the path needs a probe. The IdleBudget does not delay the first packet after
+  /// `outage_time`, which is that of another path.
+  Instant get_probe_time(ProbeUrgency urgency, const SenderPath& reply_path, Duration ack_delay,
+                         Instant outage_time) const;
   void mark_probe_sent(Instant now);
   /// Returns the frame for the next status if spending was recently written off.
   std::optional<WriteOffFrame> take_write_off();
@@ -148,7 +161,7 @@ class SenderPath final : private PacketObserver {
   /// The first timeout since the last ack.
   Instant failure_time_;
   Instant reassign_time_ = Instant::min();
-  Duration keep_alive_interval_{};
+  KeepAlive keep_alive_;
   /// How far the latest packet's delay exceeded the mean.
   Duration excess_delay_{};
   std::uint64_t bytes_in_flight_ = 0;
@@ -169,8 +182,5 @@ class SenderPath final : private PacketObserver {
   bool has_new_loss_ = false;
   PathStatistics statistics_;
 };
-
-/// One timeout is usually a lost packet. After this many in a row the path counts as down.
-inline constexpr std::uint32_t kTimeoutsOfOutage = 2;
 
 }  // namespace pullwire

@@ -20,6 +20,7 @@ SenderSession::SenderSession(Instant now, SenderContext& context, CompletedHands
       peer_(std::move(handshake.peer)),
       start_time_(now),
       receive_time_(now),
+      keep_alive_time_(now + kKeepAliveInterval),
       state_(context, peer_.route,
              std::clamp<Duration>(handshake.round_trip_time, 100us, kMaxRoundTripTime),
              parameters.first_window),
@@ -33,7 +34,7 @@ Instant SenderSession::get_silence_start() const {
     return path->is_retired() || path->get_timeout_count() > kTimeoutsOfOutage;
   });
   return have_all_failed || silent_interval_count_ > kMaxSilentIntervalCount
-             ? std::min(writer_.get_unanswered_time(), receive_time_ + kKeepAliveInterval)
+             ? std::min(writer_.get_unanswered_time(), keep_alive_time_)
              : kNever;
 }
 
@@ -94,6 +95,9 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
     sent_ends_[path->get_index()] = path->get_next_packet_number();
   }
   receive_time_ = now;
+  keep_alive_time_ = now + kKeepAliveInterval + writer_.get_last_status().session_keep_alive_delay;
+  arrival_path->get_keep_alive().add_bytes(datagram.bytes.size() +
+                                           datagram.route.get_header_size());
   writer_.mark_answered();
   silent_interval_count_ = 0;
   control_.set_presumed_reset(false);

@@ -86,6 +86,8 @@ class SenderSession {
   /// The zero of the session clock.
   Instant start_time_;
   Instant receive_time_;
+  /// When the first keep-alive after `receive_time_` was due at the latest.
+  Instant keep_alive_time_;
   /// The intervals without an answer, of which a pause of the sender adds one, and the last one's
   /// end.
   std::int64_t silent_interval_count_ = 0;

@@ -3,6 +3,16 @@
 #include <cmath>
 
 namespace pullwire {
+namespace {
+
+/// See StatusFrame::path_keep_alive_delay. `path` may be null.
+Duration get_keep_alive_delay(const SenderPath* path) {
+  const Duration interval = path != nullptr ? path->get_keep_alive().get_interval() : Duration();
+  return std::chrono::ceil<std::chrono::seconds>(
+      std::max(interval - kKeepAliveInterval, Duration()));
+}
+
+}  // namespace
 
 PacketBuilder SessionWriter::start_packet(const SenderPath& path, std::size_t max_size,
                                           TransmitQueue& output) const {
@@ -24,10 +34,14 @@ void SessionWriter::finish_packet(Instant now, SenderPath& path, PacketBuilder& 
   if (path.is_usable() && !packet.is_mtu_probe) {
     send_time_ = now;
   }
-  unanswered_time_ = std::min(unanswered_time_, now);
+  // A working path may have its next keep-alive long after the probes of a dead one.
+  if (path.is_usable() || state_.paths.get_control_path() == nullptr) {
+    unanswered_time_ = std::min(unanswered_time_, now);
+  }
 }
 
-void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe) {
+void SessionWriter::write_status(Instant now, const SenderPath& path, ByteWriter& writer,
+                                 bool is_probe) {
   const PathSet& paths = state_.paths;
   const Instant answer_time =
       std::min(now, unanswered_time_) + paths.get_round_trip_time() + state_.get_ack_delay();
@@ -42,10 +56,16 @@ void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe)
              .reply_path = paths.get_reply_path().get_index(),
              .unsent_age = state_.connections.get_unsent_age(now),
              .unscheduled_target = state_.unscheduled.get_target(),
-             .overdue_time = now - lease_time_};
-  for (const auto& path : paths) {
-    status_.burst_counts.exposed += path->get_exposure().get_counts().exposed;
-    status_.burst_counts.displaced += path->get_exposure().get_counts().displaced;
+             .overdue_time = now - lease_time_,
+             .path_keep_alive_delay = get_keep_alive_delay(&path),
+             .session_keep_alive_delay = get_keep_alive_delay(paths.get_control_path())};
+  // The roles of the paths change only after the first packet of a message.
+  if (status_.session_keep_alive_delay != Duration() && state_.connections.is_waiting()) {
+    status_.session_keep_alive_delay = {};
+  }
+  for (const auto& other : paths) {
+    status_.burst_counts.exposed += other->get_exposure().get_counts().exposed;
+    status_.burst_counts.displaced += other->get_exposure().get_counts().displaced;
   }
   if (status_.number == 1) {
     write_grease_frame(writer, state_.context.random.draw_value<std::uint32_t>());
@@ -53,8 +73,8 @@ void SessionWriter::write_status(Instant now, ByteWriter& writer, bool is_probe)
   write_frame(writer, status_);
   state_.connections.write_statuses(now, writer, state_.get_limiter(),
                                     is_status_due_ || is_repeat_due_);
-  for (const auto& path : paths) {
-    if (const std::optional<WriteOffFrame> write_off = path->take_write_off()) {
+  for (const auto& other : paths) {
+    if (const std::optional<WriteOffFrame> write_off = other->take_write_off()) {
       write_frame(writer, *write_off);
     }
   }

@@ -18,7 +18,7 @@ class SessionWriter {
   /// Sets the time and the size of `packet`.
   void finish_packet(Instant now, SenderPath& path, PacketBuilder& builder, SentPacket packet = {});
   /// `is_probe` is whether the packet may take a dead path, so that it replaces no due status.
-  void write_status(Instant now, ByteWriter& writer, bool is_probe = false);
+  void write_status(Instant now, const SenderPath& path, ByteWriter& writer, bool is_probe = false);
 
   /// Returns false if `ack` covers a packet that this object has not sealed.
   [[nodiscard]] bool verify_ack(const AckFrame& ack) {
@@ -35,7 +35,8 @@ class SessionWriter {
   Instant get_status_time() const { return start_time_ + status_.timestamp; }
   /// Returns when a packet last took a usable path.
   Instant get_send_time() const { return send_time_; }
-  /// Returns when the first packet since `mark_answered` was sent, or kNever.
+  /// Returns when the first packet since `mark_answered` was sent, or kNever. Packets on a dead
+  /// path count only while no path is usable.
   Instant get_unanswered_time() const { return unanswered_time_; }
   void mark_answered() { unanswered_time_ = kNever; }
   /// Returns the latest time from which a status has renewed the lease of a sender with one

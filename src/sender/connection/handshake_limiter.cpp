@@ -1,0 +1,98 @@
+#include "sender/connection/handshake_limiter.hpp"
+
+#include "handshake/handshake_packet.hpp"
+
+namespace pullwire {
+namespace {
+
+constexpr Duration kUnlimitedTime = 5s;
+/// The pause between two attempts is the length of the failure divided by this.
+constexpr int kPauseDivisor = 100;
+/// The same on a backup uplink while messages wait. Without messages, it always needs a turn.
+constexpr int kBackupPauseDivisor = 16;
+/// A failure counts as continuous only while handshakes are requested within this time of each
+/// other. It exceeds the longest backoff of a return to the primary.
+constexpr Duration kMaxRequestGap = 2min;
+constexpr std::size_t kSynCount = 4;
+
+/// Returns what an unanswered probe costs beyond the bytes that the handshake sees: the repeated
+/// SYN of a TCP connection, or the ICMP error that quotes a datagram.
+std::size_t estimate_hidden_bytes(const Route& route) {
+  const std::size_t header_size = route.get_header_size();
+  return route.is_tcp ? kSynCount * header_size : 2 * header_size + kHandshakeHeaderSize;
+}
+
+}  // namespace
+
+bool HandshakeLimiter::is_backup(const Route& route) const {
+  return context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
+}
+
+bool HandshakeLimiter::is_limited(Instant now) const {
+  return failure_time_ <= now - kUnlimitedTime;
+}
+
+bool HandshakeLimiter::is_fallback(const Route& route) const {
+  return is_backup(route) && std::ranges::any_of(context_.uplinks, [&](const auto& uplink) {
+           return uplink && !uplink->is_down && uplink->config.supports_address(route.remote) &&
+                  !uplink->config.is_backup_for(route.remote);
+         });
+}
+
+bool HandshakeLimiter::begin_handshake(Instant now) {
+  if (std::exchange(request_time_, now) < now - kMaxRequestGap) {
+    clear_failures();
+  }
+  if (was_refused_ && is_limited(now) &&
+      now < start_time_ + (now - failure_time_) / kPauseDivisor &&
+      !context_.handshake_queue.take_turn(now, {this, {}})) {
+    return false;
+  }
+  start_time_ = now;
+  return true;
+}
+
+void HandshakeLimiter::record_failure(Instant now, const Error& error) {
+  failure_time_ = std::min(failure_time_, now);
+  was_refused_ = error.code != ErrorCode::timeout && error.code != ErrorCode::network;
+}
+
+void HandshakeLimiter::clear_failures() {
+  failure_time_ = kNever;
+  was_refused_ = false;
+  probe_times_.clear();
+}
+
+Duration HandshakeLimiter::get_pause(Instant now, const Route& route) const {
+  const Duration length = now - failure_time_;
+  if (is_unused_backup(route)) {
+    return has_messages_ ? length / kBackupPauseDivisor : Duration::max();
+  }
+  // After a refusal, `begin_handshake` has applied the pause.
+  return was_refused_ ? Duration() : length / kPauseDivisor;
+}
+
+bool HandshakeLimiter::take_probe(Instant now, const Route& route) {
+  if (!is_limited(now)) {
+    return true;
+  }
+  Instant& probe_time = probe_times_.try_emplace(route, failure_time_).first->second;
+  if (now - probe_time < get_pause(now, route) &&
+      !context_.get_handshake_queue(is_unused_backup(route)).take_turn(now, {this, route})) {
+    return false;
+  }
+  probe_time = now;
+  count_bytes(now, route, estimate_hidden_bytes(route), false);
+  return true;
+}
+
+void HandshakeLimiter::count_bytes(Instant now, const Route& route, std::size_t wire_size,
+                                   bool is_received) {
+  context_.uplinks[route.socket_index]->is_down &= !is_received;
+  if (is_limited(now)) {
+    context_.get_handshake_queue(is_unused_backup(route))
+        .add_bytes(now, context_.idle_budget, wire_size);
+  }
+}
+
+}  // namespace pullwire
