@@ -77,6 +77,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Carrying TLS over datagrams](handshake-carriage.md) | Current |
 | [Packet protection: ipsec-mb, and key updates without a round trip](packet-protection.md) | Current |
 | [Chains, revocation lists and reloads](certificate-verification.md) | Current |
+| [Keys in an HSM or a TPM](hardware-keys.md) | Current |
 | [Limits on an authenticated sender](hostile-senders.md) | Current |
 
 ## Storage and SQL
@@ -92,6 +93,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The receipt log](receipt-log.md) | Current |
 | [The transactional consumer](transactional-consumer.md) | Current, except for its receiving thread |
 | [Joined inserts, kept plans and the consumer in each interface](joined-inserts.md) | Current |
+| [The consumer on an application's SQL driver](sql-driver.md) | Current |
 | [Workers that receive their own connections](consumer-partitions.md) | Current |
 | [The audit log](audit-log.md) | Its rule for gaps is superseded by [audit-closed-gaps](audit-closed-gaps.md) |
 | [SQLite's WAL-reset race](sqlite-wal-reset.md) | Current |
