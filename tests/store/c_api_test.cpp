@@ -1,4 +1,6 @@
 // The SQL stores and the consumer through the C ABI.
+#include <fmt/format.h>
+
 #include "pullwire/sql.h"
 #include "tests/c_api/c_api_fixture.hpp"
 #include "tests/store/store_backends.hpp"
@@ -47,6 +49,58 @@ class SqlCApi : public CApi {
 };
 using Apis = ::testing::Types<SqliteApi, PostgresApi>;
 TYPED_TEST_SUITE(SqlCApi, Apis, );
+
+TYPED_TEST(SqlCApi, ReceiverJoinsItsGroupAndTheListIsEdited) {
+  pullwire_receipt_store_free(std::exchange(this->store, nullptr));
+  ASSERT_OK(this->api_.open_store(&this->store));
+  const char* public_address = "node.test:7400";
+  this->receiver_options.member_group_name = "ledger";
+  this->receiver_options.member_addresses = &public_address;
+  this->receiver_options.member_address_count = 1;
+  this->open_receiver();
+  const auto describe_members = [this] {
+    const auto append_member = [](void* context, const pullwire_member_status* status) {
+      *static_cast<std::string*>(context) += fmt::format(
+          "{} {} {} {};", status->group_name, status->name,
+          fmt::join(std::span(status->addresses, status->address_count), ","), status->weight);
+    };
+    std::string text;
+    EXPECT_EQ(pullwire_list_group_members(this->store, append_member, &text), PULLWIRE_OK);
+    return text;
+  };
+  ASSERT_OK(pullwire_add_group_member(this->store, "ledger", "other", &public_address, 1, 2));
+  EXPECT_EQ(describe_members(), "ledger node node.test:7400 1;ledger other node.test:7400 2;");
+  ASSERT_OK(pullwire_drain_group_member(this->store, "ledger", "node"));
+  ASSERT_OK(pullwire_remove_group_member(this->store, "ledger", "other"));
+  EXPECT_EQ(describe_members(), "ledger node node.test:7400 0;");
+  EXPECT_EQ(pullwire_drain_group_member(this->store, "ledger", nullptr), PULLWIRE_INVALID_ARGUMENT);
+  EXPECT_EQ(pullwire_list_group_members(this->store, nullptr, nullptr), PULLWIRE_INVALID_ARGUMENT);
+}
+
+TYPED_TEST(SqlCApi, GatewayIsListedAndForgotten) {
+  pullwire_receipt_store_free(std::exchange(this->store, nullptr));
+  ASSERT_OK(this->api_.open_store(&this->store));
+  this->open_receiver();
+  this->sender_options.outbox_name = "till\xC0";
+  this->open_sender();
+  this->send_text("abc", 1);
+  pullwire_message* message = this->receive_message();
+  EXPECT_EQ(pullwire_sender_close(this->sender, 0), PULLWIRE_TIMEOUT);
+  const auto describe_gateway = [](void* context, const pullwire_gateway_status* status) {
+    *static_cast<std::string*>(context) =
+        fmt::format("{} {} {} {} {} {}", status->sender_name, status->outbox_name, status->online,
+                    status->pending_messages, status->pending_bytes, status->version);
+  };
+  std::string text;
+  for (; text.find("false") == std::string::npos; std::this_thread::sleep_for(10ms)) {
+    ASSERT_OK(pullwire_list_gateways(this->store, describe_gateway, &text));
+  }
+  EXPECT_EQ(text, fmt::format("node till\xC0\x3F false 1 3 {}", pullwire_version()));
+  std::uint64_t count = 0;
+  ASSERT_OK(pullwire_forget_gateway(this->store, "node", "till\xC0\x3F", &count));
+  EXPECT_EQ(count, 1U);
+  pullwire_message_release(message);
+}
 
 struct Observations {
   std::atomic<std::int64_t> max_row_count = 0;
