@@ -261,6 +261,12 @@ class PosixDirectory final : public Directory, Handle {
  public:
   PosixDirectory(UniqueDescriptor descriptor, std::filesystem::path path, DirectoryAccess access)
       : Handle(std::move(descriptor), std::move(path)), access_(access) {}
+  /// Closing alone would leave the lock to a child of `vfork` until its `exec`.
+  ~PosixDirectory() override {
+    if (access_ == DirectoryAccess::exclusive && !process_.is_inherited()) {
+      ::flock(get_descriptor(), LOCK_UN);
+    }
+  }
 
   Result<std::unique_ptr<File>> open_file(const std::string& name) override {
     return open_entry(name, access_ == DirectoryAccess::exclusive ? O_RDWR : O_RDONLY);
@@ -333,6 +339,7 @@ class PosixDirectory final : public Directory, Handle {
   }
 
   DirectoryAccess access_;
+  ProcessBound process_;
 };
 
 UniqueDescriptor open_directory_descriptor(const std::filesystem::path& path) {
