@@ -123,6 +123,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | Decision | State |
 | --- | --- |
 | [The C ABI and the Python package](bindings.md) | Current |
+| [The Go module](go.md) | Current |
 | [The Java library](java.md) | Current |
 | [`fork`, thread limits and cancellation](fork-and-cancellation.md) | Current |
 | [Files over messages](file-transfer.md) | Current |

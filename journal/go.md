@@ -60,3 +60,10 @@ PostgreSQL needs 29 µs for a row from either language, but the Go process neede
 | `COPY` of pgx through `UseDriverConn` | 25, 19, 23 |
 
 Statements of 8 to 64 rows instead of 512 were slower on a loaded machine: 11 against 17. Arrays, which the C++ consumer sends, have no encoding that both drivers accept.
+
+**The target is missed** at 2 KiB: the Go sender has about 60% of the C++ rate, and the consumer 60% without `COPY`.
+
+## A lock that outlived `Close`
+
+One of 30 runs of the tests got `storage_locked` when it reopened an outbox. Other tests start children meanwhile. `os/exec` runs no `pthread_atfork` handler, so a child shares the
+directory's descriptor, and with it the lock, until its `exec`. The library now unlocks before it closes. A test with a copy of the descriptor fails without that.
