@@ -28,7 +28,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Replies](replies.md) | Current |
 | [Cancellation, expiry and headers](cancellation.md) | Its rule for expiry is superseded by [expiry](expiry.md) |
 | [Retries](retries.md) | Current |
-| [Priority](priority.md) | Measured, and not yet built |
+| [Priority](priority.md) | Current |
 | [Wire version 5 and soname 0.3](wire-version-5.md) | Current |
 | [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current, and continued by [stream-moves](stream-moves.md) |
 | [`receipts_lost` compares states, not histories](receipts-lost-compares-states.md) | Current |

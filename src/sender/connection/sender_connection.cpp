@@ -379,6 +379,9 @@ void SenderConnection::handle_revert(RevertedEnd end) {
 }
 
 Instant SenderConnection::resume_transmission(Instant now) {
+  // The core first opens the urgent lane that the reply names, which may have its tags.
+  const bool is_held = is_held_ || (group_store_ == nullptr && base_ledger_ == nullptr &&
+                                    history_.has_group_connections());
   // The attach state follows the store id in the outbox.
   is_store_id_unsynced_ = is_store_id_unsynced_ && !ledger_.is_attach_state_synced();
   if (is_diagnostic_) {
@@ -391,12 +394,8 @@ Instant SenderConnection::resume_transmission(Instant now) {
   } else if (history_.has_unstored_report()) {
     detach_from_receiver(now, {ErrorCode::closed, "the sender attaches again with a report"});
     return kNever;
-  } else if (group_store_ == nullptr && base_ledger_ == nullptr &&
-             history_.has_group_connections()) {
-    // The core first opens the urgent lane that the reply names, which may have its tags.
-    return kNever;
-  } else if (is_held_ || now < resume_time_) {
-    return is_held_ ? kNever : resume_time_;
+  } else if (is_held || now < resume_time_) {
+    return is_held ? kNever : resume_time_;
   } else {
     attachment_->connection->set_mode(AttachedConnection::Mode::active);
   }
