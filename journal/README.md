@@ -135,6 +135,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [A file is its name, size, modification time and content](files-are-their-content.md) | Current |
 | [The file history is complete only since it was opened](file-history.md) | Current |
 | [Statistics of a whole backlog](backlog-statistics.md) | Current |
+| [The member list and the reports of gateways](fleet-state.md) | Current |
 
 ## Testing and the lab
 

@@ -11,13 +11,13 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxGroupNameSize = 253;
+/// The longest suffix of a lane's name is "/urgent".
+constexpr std::size_t kMaxLaneSuffixSize = 7;
 
 /// Checks `member` as a sender will, and returns it with the name of its certificate.
 Result<GroupMember> validate_member(const std::string& group_name, GroupMember member) {
-  if (group_name.empty() || group_name.size() > kMaxGroupNameSize) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("the group name has {} bytes; expected 1 to {}", group_name.size(),
-                             kMaxGroupNameSize)};
+  if (const Status status = validate_group_name(group_name, true); !status) {
+    return status.error();
   }
   if (member.weight > kMaxMemberWeight) {
     return Error{ErrorCode::invalid_argument,
@@ -47,6 +47,16 @@ Result<GroupMember> validate_member(const std::string& group_name, GroupMember m
 }
 
 }  // namespace
+
+Status validate_group_name(const std::string& name, bool has_lanes) {
+  const std::size_t max_size = kMaxGroupNameSize - (has_lanes ? kMaxLaneSuffixSize : 0);
+  if (name.empty() || name.size() > max_size) {
+    return Error{
+        ErrorCode::invalid_argument,
+        fmt::format("the group name has {} bytes; expected 1 to {}", name.size(), max_size)};
+  }
+  return {};
+}
 
 Result<GroupMember> make_own_member(const MemberOptions& options, const std::string& name,
                                     const std::vector<std::string>& bound_addresses) {

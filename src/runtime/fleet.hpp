@@ -1,9 +1,11 @@
-// A receiver's entry into its group.
+// Checks the names of groups, and makes a receiver's entry in a member list.
 #pragma once
 
 #include "pullwire/receiver.hpp"
 
 namespace pullwire {
+
+Status validate_group_name(const std::string& name, bool has_lanes);
 
 /// Returns the entry with which a receiver named `name` joins, given its bound `listen` addresses.
 /// Requires a `group_name`.

@@ -102,6 +102,18 @@ TEST(PacketTest, SwappedAddressesIdentifyTheFlow) {
             258);
 }
 
+TEST(PacketTest, OwnHostNamesItsGatewayAndItsShard) {
+  for (const std::uint32_t shard_count : {1, 3, 4, 5, 16}) {
+    for (std::uint32_t gateway = 0; gateway < kGatewayPortCount; ++gateway) {
+      const std::uint32_t host = get_own_host(gateway, shard_count);
+      const std::uint32_t first_host = get_own_host(get_shard(gateway, shard_count), shard_count);
+      ASSERT_EQ(get_own_host_gateway(host, shard_count), gateway);
+      ASSERT_EQ((host ^ first_host) >> count_own_host_bits(shard_count), 0U);
+      ASSERT_EQ(host >> 15U, 1U);
+    }
+  }
+}
+
 TEST(PacketTest, RefusesOtherProtocolsAndTruncatedHeaders) {
   std::vector<std::byte> icmp = build_frame(IPPROTO_ICMP, 100, 0);
   std::vector<std::byte> tcp = build_frame(IPPROTO_TCP, 0, 0);

@@ -191,6 +191,17 @@ TEST_F(EmulatedLabTest, GroupOnPostgresOutlivesAMemberThatNeverReturns) {
   EXPECT_THAT(get_directory().read_file("messages.csv"), HasSubstr("payload_ok,key\n"));
 }
 
+TEST_F(EmulatedLabTest, LanesLoseNothingWhileMembersAreAddedAndRemoved) {
+  const nlohmann::json summary = run_without_violation(
+      add_postgres_group({"--gateways-per-process", "2", "--set", "aggregators.count=3", "--set",
+                          "aggregators.lanes=4", "--set", "aggregators.initial_members=2", "--set",
+                          "duration_s=3", "--set", R"(events=[
+      {at_s=0.3, kind="add_member", aggregator=2},
+      {at_s=1.2, kind="remove_member", aggregator=0}])"}));
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+  EXPECT_EQ(summary["faults"].size(), 2);
+}
+
 TEST_F(EmulatedLabTest, SynchronousReplicaKeepsEveryRowThroughDatabaseFaults) {
   // Aggregator 0 restarts while the database is down, and the last pause hits the new primary.
   const nlohmann::json summary = run_without_violation(add_postgres_group(

@@ -127,6 +127,26 @@ TEST(ScenarioSimulationTest, KillWithoutTheOutboxDestroysCopies) {
   }
 }
 
+TEST(ScenarioSimulationTest, AddedMemberReplacesTheOnlySeed) {
+  // The member starts, and the drain begins, while the database is away.
+  const lab::CheckedRun run = simulate_and_check(
+      "", {"durable=true", "duration_s=8",
+           "aggregators={count=2, group=true, store='postgres', lanes=4, initial_members=1}",
+           R"(events=[{at_s=1.9, for_s=0.5, kind="kill_database"},
+                      {at_s=2, kind="add_member", aggregator=1},
+                      {at_s=2.2, kind="remove_member", aggregator=0}])"});
+  std::array<std::set<std::uint32_t>, 2> active_seconds;
+  for (const lab::TimelineSample& sample : run.timeline) {
+    if (sample.ingress_bytes > 10'000) {
+      active_seconds.at(sample.aggregator).insert(sample.interval / 10);
+    }
+  }
+  EXPECT_THAT(active_seconds[0],
+              testing::AllOf(testing::Contains(0), testing::Each(testing::Lt(7))));
+  EXPECT_THAT(active_seconds[1],
+              testing::AllOf(testing::Contains(7), testing::Each(testing::Ge(2))));
+}
+
 TEST(ScenarioSimulationTest, StandbyReplacesAKilledAggregator) {
   const lab::CheckedRun run = simulate_and_check("[[events]]\nat_s = 3\nkind = \"kill_aggregator\"",
                                                  {"durable=true", "aggregators.standby=true"});

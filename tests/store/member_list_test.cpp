@@ -31,9 +31,9 @@ class MemberListTest : public StoreTest<Backend> {
 
   MemberStatus get_only_status() { return require_value(list_group_members(get_store())).at(0); }
 
-  Result<Receiver> open_member(MemberOptions member, std::string listen = "127.0.0.1:0") {
+  Result<Receiver> open_member(const MemberOptions& member, std::string listen = "127.0.0.1:0") {
     return try_open_receiver(
-        {.listen = {std::move(listen)}, .receipts = this->store_, .member = std::move(member)});
+        {.listen = {std::move(listen)}, .receipts = this->store_, .member = member});
   }
 };
 

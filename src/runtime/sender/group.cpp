@@ -3,6 +3,7 @@
 
 #include <fmt/core.h>
 
+#include "runtime/fleet.hpp"
 #include "runtime/inherited_endpoint.hpp"
 #include "runtime/sender/sender_runtime.hpp"
 #include "sender/connection/connection_group.hpp"
@@ -11,17 +12,10 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxMemberCount = 64;
-constexpr std::size_t kMaxGroupNameSize = 253;
-/// The longest suffix of a lane's name is "/urgent".
-constexpr std::size_t kMaxLaneSuffixSize = 7;
 
 Status validate_options(const GroupOptions& options) {
-  const std::size_t max_name_size =
-      kMaxGroupNameSize - (options.lane_count != 0 ? kMaxLaneSuffixSize : 0);
-  if (options.name.empty() || options.name.size() > max_name_size) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("the group name has {} bytes; expected 1 to {}", options.name.size(),
-                             max_name_size)};
+  if (Status status = validate_group_name(options.name, options.lane_count != 0); !status) {
+    return status;
   }
   if (options.members.empty() || options.members.size() > kMaxMemberCount) {
     return Error{ErrorCode::invalid_argument,
