@@ -1,6 +1,7 @@
 #include "sender/poll_schedule.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace pullwire {
 
@@ -16,11 +17,14 @@ void PollSchedule::set_endpoint_count(std::size_t count) {
 }
 
 bool PollSchedule::begin_poll(Instant now) {
+  had_unsteady_connection_ = std::exchange(has_unsteady_connection_, false);
   if (now < full_poll_time_) {
     return false;
   }
   full_poll_time_ = now + kFullPollInterval;
-  // A connection is due with its endpoint.
+  for (Entry& connection : connections_) {
+    connection.is_marked = true;
+  }
   for (Entry& endpoint : endpoints_) {
     endpoint.is_marked = true;
   }
@@ -28,9 +32,18 @@ bool PollSchedule::begin_poll(Instant now) {
 }
 
 void PollSchedule::finish_connection(std::size_t index, Instant deadline,
-                                     std::size_t endpoint_index, bool is_steady) {
-  connections_[index] = {{deadline, !is_steady}, static_cast<std::uint32_t>(endpoint_index)};
+                                     std::size_t endpoint_index, Activity activity) {
+  connections_[index] = {{deadline, activity == Activity::unsteady},
+                         static_cast<std::uint32_t>(endpoint_index),
+                         activity};
+  has_unsteady_connection_ |= activity == Activity::unsteady;
   mark_endpoint(endpoint_index);
+}
+
+bool PollSchedule::has_busy_connection() const {
+  return std::ranges::any_of(connections_, [](const Connection& connection) {
+    return connection.is_marked || connection.activity >= Activity::has_messages;
+  });
 }
 
 void PollSchedule::finish_endpoint(Instant now, std::size_t index, Instant deadline,

@@ -15,6 +15,16 @@ class PollSchedule {
   /// Each call from this long after a full poll on starts another. It needs no timer.
   static constexpr Duration kFullPollInterval = 100ms;
 
+  enum class Activity : std::uint8_t {
+    /// An idle lane. It is due with its endpoint only while another connection is unsteady, since
+    /// the cause may concern it too.
+    dormant,
+    idle,
+    has_messages,
+    /// It also depends on other endpoints, so every poll visits it.
+    unsteady,
+  };
+
   void add_connection();
   /// Call it after adding or removing endpoints, which may change the indexes of the others.
   void set_endpoint_count(std::size_t count);
@@ -30,16 +40,19 @@ class PollSchedule {
   bool begin_poll(Instant now);
   bool is_connection_due(Instant now, std::size_t index) const {
     const Connection& connection = connections_[index];
-    return connection.is_due(now) || is_endpoint_due(now, connection.endpoint_index);
+    return connection.is_due(now) ||
+           (is_endpoint_due(now, connection.endpoint_index) &&
+            (connection.activity != Activity::dormant || had_unsteady_connection_));
   }
   bool is_endpoint_due(Instant now, std::size_t index) const {
     return endpoints_[index].is_due(now);
   }
 
-  /// Records a visit. A connection that is not steady also depends on other endpoints, so every
-  /// poll visits it.
+  /// Records a visit.
   void finish_connection(std::size_t index, Instant deadline, std::size_t endpoint_index,
-                         bool is_steady);
+                         Activity activity);
+  /// Returns whether a connection had messages or was unsteady at its latest visit.
+  bool has_busy_connection() const;
   /// Records a visit. Every poll visits a backlogged session, because the acks of another can free
   /// their uplink.
   void finish_endpoint(Instant now, std::size_t index, Instant deadline, bool is_backlogged);
@@ -55,11 +68,15 @@ class PollSchedule {
   };
   struct Connection : Entry {
     std::uint32_t endpoint_index = 0;
+    Activity activity = Activity::idle;
   };
 
   std::vector<Connection> connections_;
   std::vector<Entry> endpoints_;
   Instant full_poll_time_ = Instant::min();
+  /// Whether this poll and the previous one have left a connection unsteady.
+  bool has_unsteady_connection_ = false;
+  bool had_unsteady_connection_ = false;
 };
 
 }  // namespace pullwire

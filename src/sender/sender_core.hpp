@@ -175,6 +175,7 @@ class SenderCore {
   std::size_t next_endpoint_index_ = 0;
   /// Of the bursts on the uplinks.
   PriorityShare burst_share_;
+  Instant report_only_deadline_ = kNever;
   /// Whether `update_connections` has left a connection that is not steady.
   bool has_unsteady_connection_ = false;
   /// Whether `take_events` has returned a rollback report since the next two steps last ran.

@@ -7,6 +7,7 @@ namespace {
 
 using testing::ElementsAre;
 using testing::IsEmpty;
+using Activity = PollSchedule::Activity;
 
 /// Connection `index` uses endpoint `index`.
 class PollScheduleTest : public testing::Test {
@@ -28,7 +29,8 @@ class PollScheduleTest : public testing::Test {
     for (std::size_t index = 0; index < kCount; ++index) {
       if (schedule_.is_connection_due(now_, index)) {
         indexes.push_back(index);
-        schedule_.finish_connection(index, kNever, index, unsteady_index_ != index);
+        schedule_.finish_connection(index, kNever, index,
+                                    unsteady_index_ == index ? Activity::unsteady : Activity::idle);
       }
       EXPECT_EQ(schedule_.is_endpoint_due(now_, index), std::ranges::count(indexes, index) != 0);
       if (schedule_.is_endpoint_due(now_, index)) {
@@ -74,6 +76,16 @@ TEST_F(PollScheduleTest, AlwaysVisitsUnsteadyConnectionsAndBackloggedSessions) {
   EXPECT_THAT(run_poll(), ElementsAre(0, 1, 2));
   EXPECT_THAT(run_poll(), ElementsAre(0, 2));
   EXPECT_THAT(run_poll(), ElementsAre(0, 2));
+}
+
+TEST_F(PollScheduleTest, DormantLaneFollowsItsEndpointOnlyBesideAnUnsteadyConnection) {
+  schedule_.finish_connection(1, kNever, 0, Activity::dormant);
+  schedule_.begin_poll(now_);
+  EXPECT_TRUE(schedule_.is_connection_due(now_, 0));
+  EXPECT_FALSE(schedule_.is_connection_due(now_, 1));
+  schedule_.finish_connection(0, kNever, 0, Activity::unsteady);
+  schedule_.begin_poll(now_);
+  EXPECT_TRUE(schedule_.is_connection_due(now_, 1));
 }
 
 TEST_F(PollScheduleTest, FullPollRecursWithoutATimer) {

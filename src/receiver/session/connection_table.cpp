@@ -160,10 +160,16 @@ bool ConnectionTable::has_overdue_outcomes() const {
 bool ConnectionTable::write_connection(Instant now, std::size_t index, ByteWriter& writer,
                                        OutcomesFrame& outcomes) {
   if (index < connections_.size()) {
+    ReceiverConnection& connection = *connections_[index];
+    // One connection is written in any case. In turn, that shows the sender each that it has
+    // detached.
+    if (index != next_write_index_ % (connections_.size() + detached_.size()) &&
+        !connection.needs_window()) {
+      return true;
+    }
     if (writer.get_remaining() < kMaxConnectionWindowSize) {
       return false;
     }
-    ReceiverConnection& connection = *connections_[index];
     write_frame(writer, connection.make_window(now));
     outcomes.connection_id = connection.get_id();
     connection.get_outcome_log().write_runs(now, writer, outcomes);

@@ -113,6 +113,7 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
     status_.backlog.oldest_age += now - status_time_;
     status_.backlog.sequence_count -= std::min(sequence_count, completed_count);
   }
+  has_new_input_ = true;
   status_number_ = session_status.number;
   status_time_ = now;
   if (const auto sequence = record_->get_attach_state().check_gaps.handle_status(
@@ -245,6 +246,7 @@ Status ReceiverConnection::handle_data(Instant now, Instant sender_start_time,
   if (has_fenced_messages_) {
     restore_messages(now);
   }
+  has_new_input_ = true;
   count_sender_entries(now, 1);
   if (frame.sequence >= get_end_sequence()) {
     return make_violation("has too many messages without an outcome");
@@ -339,6 +341,7 @@ void ReceiverConnection::revoke_window(Instant now) {
 }
 
 ConnectionWindowFrame ReceiverConnection::make_window(Instant now) {
+  has_new_input_ = false;
   ConnectionWindowFrame window{.connection_id = id_};
   admission_.fill_window(now, window);
   window.has_loss_report = record_->has_loss_report();

@@ -67,6 +67,11 @@ class ReceiverConnection {
   /// Drops all incomplete messages; a live sender sends them again.
   void revoke_window(Instant now);
   /// Returns the window, which the sender is about to be told.
+  /// Returns false for an idle connection that has had its window since its latest status.
+  bool needs_window() const {
+    return has_new_input_ || status_.limiter != Limiter::none || outcome_log_.size() != 0 ||
+           admission_.is_window_outdated();
+  }
   ConnectionWindowFrame make_window(Instant now);
   bool has_waiting_unordered() const { return status_.has_waiting_unordered; }
 
@@ -101,6 +106,8 @@ class ReceiverConnection {
   ConnectionId id_;
   const bool has_durable_outbox_;
   const FencedMessages::Attachment attachment_;
+  /// Whether a status or data has arrived since the latest window.
+  bool has_new_input_ = true;
   bool has_fenced_messages_;
   /// The `receipts_lost` report of the attach reply, until the sender acknowledges it.
   std::optional<UniqueId> loss_report_id_;

@@ -144,12 +144,16 @@ void ConnectionGroup::remove_finished_routes() {
   });
 }
 
-Instant ConnectionGroup::update_state(Instant now) {
+Instant ConnectionGroup::update_state(Instant now, bool is_full_poll) {
   remove_finished_routes();
-  return std::min(tag_ceiling_group_.update_state(now), check_waits(now));
+  return std::min(tag_ceiling_group_.update_state(now), check_waits(now, is_full_poll));
 }
 
-Instant ConnectionGroup::check_waits(Instant now) {
+Instant ConnectionGroup::check_waits(Instant now, bool is_full_poll) {
+  // A group without messages needs neither a sample nor a timer.
+  if (!is_full_poll && !has_slow_member_ && !context_.poll_schedule.has_busy_connection()) {
+    return kNever;
+  }
   if (now < wait_check_time_) {
     return wait_check_time_;
   }
@@ -158,15 +162,15 @@ Instant ConnectionGroup::check_waits(Instant now) {
   for (SenderConnection* connection : connections_) {
     has_messages |= connection->sample_wait(now);
   }
+  has_slow_member_ = false;
   if (!has_messages) {
     return kNever;
   }
   wait_check_time_ = now + kWaitCheckInterval;
-  bool has_moved = false;
   for (SenderConnection* connection : connections_) {
-    has_moved |= connection->check_wait(now);
+    has_slow_member_ |= connection->check_wait(now);
   }
-  return has_moved ? now : wait_check_time_;
+  return has_slow_member_ ? now : wait_check_time_;
 }
 
 }  // namespace pullwire

@@ -50,7 +50,7 @@ class ConnectionGroup {
 
   /// Call it after the connections' `update_state`. Returns when it should next be called, which
   /// is `now` if they must be updated again.
-  Instant update_state(Instant now);
+  Instant update_state(Instant now, bool is_full_poll);
 
  private:
   /// A connection whose recovered messages were routed under another membership.
@@ -64,7 +64,7 @@ class ConnectionGroup {
   };
 
   void remove_finished_routes();
-  Instant check_waits(Instant now);
+  Instant check_waits(Instant now, bool is_full_poll);
 
   SenderContext& context_;
   GroupConfig config_;
@@ -77,6 +77,8 @@ class ConnectionGroup {
   std::vector<FormerRoute> former_routes_;
   std::size_t next_member_index_ = 0;
   Instant wait_check_time_;
+  /// Whether the latest check has found a slow member.
+  bool has_slow_member_ = false;
 };
 
 }  // namespace pullwire

@@ -184,6 +184,9 @@ Instant SenderConnection::update_state(Instant now) {
     handle_reply(now);
   }
   forward_member_list(now);
+  if (AttachedConnection* connection = find_attachment()) {
+    get_current_endpoint().get_session()->get_connections().wake_connection(*connection);
+  }
   Instant deadline = kNever;
   if (attachment_ && !attachment_->error) {
     if (state_ == State::paused) {
@@ -616,7 +619,7 @@ bool SenderConnection::check_wait(Instant now) {
   }
   apply_decision(now,
                  policy_.decide_move(now, get_pending_messages(now), list_receiver_states(now)));
-  return state_ == State::draining;
+  return true;
 }
 
 void SenderConnection::apply_decision(Instant now, const FailoverDecision& decision) {

@@ -40,6 +40,14 @@ class SenderConnection {
     return is_transmitting() && count_return_targets() == 0 && failover_detector_.is_trusted() &&
            !get_current_endpoint().get_store_monitor().has_failed();
   }
+  PollSchedule::Activity get_activity() const {
+    using enum PollSchedule::Activity;
+    // Lane 0 must see each new list, and watches its member on behalf of the other lanes.
+    return !is_steady()                               ? unsteady
+           : ledger_.count_pending_messages() != 0    ? has_messages
+           : is_ranked() && list_observer_ == nullptr ? dormant
+                                                      : idle;
+  }
   bool is_diagnostic() const { return is_diagnostic_; }
   bool is_report_only() const { return is_report_only_; }
   /// See ConnectionConfig::is_removed.
@@ -60,7 +68,8 @@ class SenderConnection {
 
   /// For a group, at regular intervals. Returns whether `check_wait` and a next sample are needed.
   bool sample_wait(Instant now);
-  /// Follows `sample_wait`. Returns whether it has begun to leave a slow receiver.
+  /// Follows `sample_wait`. Returns whether its receiver is slow. It may then have a request for
+  /// any endpoint.
   bool check_wait(Instant now);
   /// From then on it uses only receivers with the group's store. Call it before `update_state`.
   void set_group_store(GroupStore& store) { group_store_ = &store; }

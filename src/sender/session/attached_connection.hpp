@@ -46,6 +46,15 @@ class AttachedConnection {
     return is_draining() != has_requested_drain_ || is_acknowledgement_due_ ||
            (has_reported_input_ && !meter_->has_unsent_input());
   }
+  bool has_due_frames() const {
+    return is_waiting_list_due() || are_cancellations_due() || is_status_due() || is_report_due() ||
+           member_lists_.is_ack_due();
+  }
+  /// Returns whether it has nothing to send or to wait for, besides its next status.
+  bool is_idle() const {
+    return queue_.get_first_sequence() == queue_.get_next_sequence() && mode_ == Mode::active &&
+           announcements_.empty() && repairs_.get_queued_bytes() == 0 && !has_due_frames();
+  }
   /// Returns the wire bytes that it could send if the session had credit.
   std::uint64_t get_backlog() const;
   /// Returns when the oldest byte of that backlog was submitted, or kNever.

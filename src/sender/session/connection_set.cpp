@@ -32,14 +32,22 @@ AttachedConnection& ConnectionSet::add_connection(ConnectionId id, SendQueue& qu
   std::erase_if(attaches_, [&](const auto& attach) { return attach.get_connection_id() == id; });
   connections_.push_back(std::make_unique<AttachedConnection>(id, queue, is_open));
   // The first status tells the receiver that its reply has arrived.
-  unreported_count_ = connections_.size();
+  awake_.push_back(connections_.back().get());
+  unreported_count_ = awake_.size();
   return *connections_.back();
+}
+
+void ConnectionSet::wake_connection(AttachedConnection& connection) {
+  if (std::ranges::count(awake_, &connection) == 0) {
+    awake_.push_back(&connection);
+  }
 }
 
 void ConnectionSet::remove_connection(ConnectionId id, const Error& error) {
   std::erase_if(attaches_, [&](const auto& attach) { return attach.get_connection_id() == id; });
+  std::erase(awake_, find_connection(id));
   std::erase_if(connections_, [&](const auto& connection) { return connection->get_id() == id; });
-  unreported_count_ = std::min(unreported_count_, connections_.size());
+  unreported_count_ = std::min(unreported_count_, awake_.size());
   queue_detach(id, error);
 }
 
@@ -58,6 +66,9 @@ void ConnectionSet::detach_if_unknown(ConnectionId id) {
 
 ConnectionSet::Effects ConnectionSet::handle_frames(const ReceiverPacket& packet) {
   Effects effects;
+  for (std::size_t index = 0; packet.has_ping && index < connections_.size(); ++index) {
+    wake_connection(*connections_[index]);
+  }
   for (const ConnectionWindowFrame& window : packet.connection_windows) {
     detach_if_unknown(window.connection_id);
   }
@@ -92,14 +103,14 @@ void ConnectionSet::handle_packet_lost(const SentPacket& packet) {
 }
 
 bool ConnectionSet::is_waiting() const {
-  return !attaches_.empty() || std::ranges::any_of(connections_, [](const auto& connection) {
+  return !attaches_.empty() || std::ranges::any_of(awake_, [](const auto& connection) {
     return connection->get_queue().has_stored_messages() || connection->is_draining();
   });
 }
 
 std::uint64_t ConnectionSet::get_backlog(Priority min_priority) const {
   std::uint64_t backlog = 0;
-  for (const auto& connection : connections_) {
+  for (const auto& connection : awake_) {
     backlog +=
         connection->get_queue().get_priority() >= min_priority ? connection->get_backlog() : 0;
   }
@@ -108,7 +119,7 @@ std::uint64_t ConnectionSet::get_backlog(Priority min_priority) const {
 
 Duration ConnectionSet::get_unsent_age(Instant now) const {
   Instant oldest_time = now;
-  for (const auto& connection : connections_) {
+  for (const auto& connection : awake_) {
     oldest_time = std::min(oldest_time, connection->find_oldest_unsent_time());
   }
   return now - oldest_time;
@@ -118,9 +129,9 @@ AttachedConnection* ConnectionSet::find_backlogged_connection(bool prefers_norma
   for (const Priority priority :
        prefers_normal ? std::array{Priority::normal, Priority::high} : data_share_.get_order()) {
     std::size_t& index = get_next_data_index(priority);
-    for (std::size_t count = 0; count < connections_.size(); ++count, ++index) {
-      index = index < connections_.size() ? index : 0;
-      AttachedConnection& connection = *connections_[index];
+    for (std::size_t count = 0; count < awake_.size(); ++count, ++index) {
+      index = index < awake_.size() ? index : 0;
+      AttachedConnection& connection = *awake_[index];
       if (connection.get_queue().get_priority() == priority && connection.get_backlog() != 0) {
         turn_priority_ = priority;
         return &connection;
@@ -132,23 +143,26 @@ AttachedConnection* ConnectionSet::find_backlogged_connection(bool prefers_norma
 
 void ConnectionSet::write_statuses(Instant now, ByteWriter& writer, Limiter session_limiter,
                                    bool starts_round) {
-  const std::size_t count = std::min(connections_.size(), kMaxStatusesPerPacket);
-  for (std::size_t index = 0; index < count; ++index) {
-    const auto& connection = connections_[next_status_index_++ % connections_.size()];
-    write_frame(writer, connection->make_status(now, session_limiter));
-  }
-  unreported_count_ = starts_round ? connections_.size() : unreported_count_;
+  const std::size_t count = std::min(awake_.size(), kMaxStatusesPerPacket);
+  unreported_count_ = starts_round ? awake_.size() : unreported_count_;
   unreported_count_ -= std::min(unreported_count_, count);
+  for (std::size_t written_count = 0; written_count < count; ++written_count) {
+    next_status_index_ %= awake_.size();
+    AttachedConnection& connection = *awake_[next_status_index_];
+    write_frame(writer, connection.make_status(now, session_limiter));
+    // Each status has at least one connection, by which the receiver renews its lease.
+    if (awake_.size() > 1 && connection.is_idle()) {
+      awake_.erase(awake_.begin() + static_cast<std::ptrdiff_t>(next_status_index_));
+    } else {
+      ++next_status_index_;
+    }
+  }
 }
 
 bool ConnectionSet::has_due_frames() const {
   return unreported_count_ != 0 || !due_detaches_.empty() ||
          std::ranges::any_of(attaches_, &AttachExchange::is_frame_due) ||
-         std::ranges::any_of(connections_, [](const auto& connection) {
-           return connection->is_waiting_list_due() || connection->are_cancellations_due() ||
-                  connection->is_status_due() || connection->is_report_due() ||
-                  connection->get_member_lists().is_ack_due();
-         });
+         std::ranges::any_of(awake_, &AttachedConnection::has_due_frames);
 }
 
 AttachedConnection* ConnectionSet::write_report(Instant now, ByteWriter& writer) const {
@@ -170,7 +184,7 @@ void ConnectionSet::write_due_frames(Instant now, ByteWriter& writer) {
     due->write_fragment(writer);
   }
   // The receiver ignores a list until a status has echoed the window epoch.
-  for (const auto& connection : connections_) {
+  for (const auto& connection : awake_) {
     if (MemberListAssembler& lists = connection->get_member_lists();
         lists.is_ack_due() && writer.get_remaining() >= kMaxMemberListAckSize) {
       write_frame(writer, lists.take_ack(connection->get_id()));

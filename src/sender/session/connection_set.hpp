@@ -11,6 +11,10 @@ namespace pullwire {
 
 /// A detach needs no retransmission state. The receiver names each connection that it still holds
 /// in its control packets, and an unknown id is answered with another detach frame.
+///
+/// An idle connection is *asleep* from its latest status until `wake_connection`. It then costs no
+/// time and no frame, so a session with many idle lanes is as cheap as one with a single
+/// connection.
 class ConnectionSet final : public PacketObserver {
  public:
   /// What a packet from the receiver means for the session's timers.
@@ -21,8 +25,9 @@ class ConnectionSet final : public PacketObserver {
 
   explicit ConnectionSet(SenderStatistics& statistics) : statistics_(statistics) {}
 
-  auto begin() const { return connections_.begin(); }
-  auto end() const { return connections_.end(); }
+  const std::vector<AttachedConnection*>& get_awake_connections() const { return awake_; }
+  /// Call it after anything that may have given `connection` work, or has changed its status.
+  void wake_connection(AttachedConnection& connection);
   /// Counts the attaching connections too.
   std::size_t size() const { return connections_.size() + attaches_.size(); }
   bool has_connections() const { return !connections_.empty(); }
@@ -59,7 +64,7 @@ class ConnectionSet final : public PacketObserver {
   }
 
   /// Writes the statuses of as many connections as one packet should carry. With `starts_round`,
-  /// `has_due_frames` holds until each connection has been written.
+  /// `has_due_frames` holds until each awake connection has been written.
   void write_statuses(Instant now, ByteWriter& writer, Limiter session_limiter, bool starts_round);
   bool has_due_frames() const;
   /// Writes the due frames that fit.
@@ -82,6 +87,7 @@ class ConnectionSet final : public PacketObserver {
 
   SenderStatistics& statistics_;
   std::vector<std::unique_ptr<AttachedConnection>> connections_;
+  std::vector<AttachedConnection*> awake_;
   std::vector<AttachExchange> attaches_;
   std::vector<DetachFrame> due_detaches_;
   ConnectionId last_id_ = 0;

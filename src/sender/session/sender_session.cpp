@@ -137,6 +137,7 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
 
 void SenderSession::count_outcomes(Instant now, AttachedConnection& connection,
                                    const OutcomesFrame& frame, bool is_retained) {
+  state_.connections.wake_connection(connection);
   if (connection.count_outcomes(frame, is_retained)) {
     control_.mark_progress(now);
   }
@@ -173,6 +174,7 @@ void SenderSession::apply_window(Instant now, const ConnectionWindowFrame& windo
     for (const auto& path : state_.paths) {
       path->clip_positions(window.connection_id, *position);
     }
+    state_.connections.wake_connection(*connection);
     writer_.request_status();
   }
 }
@@ -200,7 +202,7 @@ Instant SenderSession::poll_transmit(Instant now, TransmitQueue& output) {
   Instant deadline = kNever;
   state_.announced_bytes = 0;
   const auto sync_forecast = context_.outbox.predict_slow_sync(now);
-  for (const auto& connection : state_.connections) {
+  for (AttachedConnection* connection : state_.connections.get_awake_connections()) {
     state_.announced_bytes +=
         connection->update_announcements(now, get_round_trip_time(), deadline);
     if (sync_forecast) {

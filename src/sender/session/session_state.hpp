@@ -31,7 +31,8 @@ struct SessionState {
       expendable_bytes += path->get_exposure().get_expendable_bytes();
     }
     // Credit for a message that has lost its admission would be spent at an unknown time.
-    if (expendable_bytes != 0 && std::ranges::any_of(connections, [](const auto& connection) {
+    if (expendable_bytes != 0 &&
+        std::ranges::any_of(connections.get_awake_connections(), [](const auto& connection) {
           return connection->get_limiter(Limiter::uplink) == Limiter::uplink;
         })) {
       demand += estimate_wire_size(expendable_bytes);
