@@ -174,6 +174,38 @@ TEST_F(LaneTest, LaneLeavesADrainingMemberAlthoughItsPreferredOneIsDead) {
   world_->start_receiver(preferred);
 }
 
+TEST_F(LaneTest, LaneLeavesADrainingMemberPastManyThatRefuse) {
+  start_with_members({1, 2});
+  const std::uint32_t draining = list_owners().front();
+  // The receiver at this address has another name.
+  for (int index = 0; index < 8; ++index) {
+    ASSERT_TRUE(add_group_member(get_store(), lab::kGroupName,
+                                 {"absent-" + std::to_string(index),
+                                  {to_string(make_receiver_address(0, false))},
+                                  kMaxMemberWeight}));
+  }
+  ASSERT_TRUE(drain_group_member(get_store(), lab::kGroupName, lab::get_aggregator_name(draining)));
+  run_load(20s);
+  EXPECT_THAT(list_owners(), Each(1 + 2 - draining));
+}
+
+TEST_F(LaneTest, IdleLanesAddNoBytesToABusyOne) {
+  const auto measure_bytes = [&](std::uint32_t lane_count) {
+    config_.scenario.aggregators.lane_count = lane_count;
+    start_with_members({0});
+    lab::Network& network = world_->get_environment().get_fabric().get_network();
+    const auto count_bytes = [&] {
+      return get_offered_bytes(0) +
+             network.get_access_link(0, 0, lab::Direction::down).get_counters().bytes;
+    };
+    const std::uint64_t start_count = count_bytes();
+    run_steady_load(5s, 100);
+    return count_bytes() - start_count;
+  };
+  const std::uint64_t single_lane_bytes = measure_bytes(1);
+  EXPECT_LT(measure_bytes(kLaneCount), single_lane_bytes * 11 / 10);
+}
+
 TEST_F(LaneTest, ListComesOnlyFromTheOwnerOfLaneZero) {
   config_.scenario.aggregators.link_bits_per_second = 100e6;
   start_with_members({0, 1, 2, 3});

@@ -693,8 +693,10 @@ Instant SenderConnection::check_return(Instant now) {
 }
 
 void SenderConnection::postpone_return(Instant now) {
-  policy_.postpone_return(now);
   return_index_ = (return_index_ + 1) % count_return_targets();
+  if (return_index_ == 0) {
+    policy_.postpone_return(now);
+  }
 }
 
 Instant SenderConnection::finish_return_probe(Instant now, const PendingMessages& messages) {

@@ -139,7 +139,7 @@ class SenderConnection {
     return receiver_index_ != 0 && (is_ranked() || !is_removed_) ? 1 : 0;
   }
   void stop_return_probe(Instant now, const Error& error);
-  /// Starts the backoff after a return that has not happened, and selects the next target.
+  /// After a return that has not happened, selects the next target. Only a whole round backs off.
   void postpone_return(Instant now);
   /// `index` is that of the receiver that the event concerns.
   void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
