@@ -4,6 +4,7 @@
 
 #include "lab/load/names.hpp"
 #include "pullwire/fleet.hpp"
+#include "runtime/sender/name_resolver.hpp"
 #include "sender/connection/connection_group.hpp"
 
 namespace pullwire::sim {
@@ -77,10 +78,14 @@ bool LaneOracle::is_placed(std::uint32_t sender, std::uint32_t lane_index, const
   }
   std::vector<std::string> targets;
   bool is_preferred = true;
-  const auto rankings =
-      rank_members(list.members, hash_name(host.get_config().name), lanes.get_width());
+  // A malformed entry has no share of the slots.
+  std::vector<GroupMember> members = list.members;
+  std::erase_if(members, [](const GroupMember& member) {
+    return !parse_receiver_address({member.name, member.addresses});
+  });
+  const auto rankings = rank_members(members, hash_name(host.get_config().name), lanes.get_width());
   for (const std::size_t index : rankings[lane_index % rankings.size()]) {
-    const GroupMember& member = list.members[index];
+    const GroupMember& member = members[index];
     if (member.weight != 0 && is_working(member)) {
       if (is_preferred) {
         return owner == member.name;
