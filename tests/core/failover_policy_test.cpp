@@ -191,5 +191,15 @@ TEST_F(DelayReporterTest, LastingWaitRisesLateAndPeakWaitFallsLate) {
   EXPECT_EQ(run_intervals(2s, 0).peak_wait, 1ms);
 }
 
+TEST_F(FailoverPolicyTest, WaitsAtANewPrimaryDoNotPreventItsPlacement) {
+  messages_.receiver_index = 1;
+  receivers_[0].delays.peak_wait = 1s;
+  EXPECT_EQ(decide_return().action, Action::stay);
+  policy_.set_new_primary(true);
+  EXPECT_EQ(decide_return().action, Action::drain);
+  receivers_[0].has_working_store = false;
+  EXPECT_EQ(decide_return().action, Action::stay);
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -210,6 +210,9 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
   if (primary.report_time < now - kMinReportLifetime) {
     return {Action::request_reports, {index}};
   }
+  if (has_new_primary_ && primary.has_working_store) {
+    return {Action::drain, {index}};
+  }
   // A return would undo the move that the pending message has caused.
   if (messages.has_moved_message && messages.wait < kMinWaitForIdleReceiver) {
     return {};

@@ -110,6 +110,9 @@ class FailoverPolicy {
                                  std::size_t index = 0) const;
   /// Starts the backoff before the next return.
   void postpone_return(Instant now);
+  /// With true, the connection has a new primary that it has never left. The waits there then do
+  /// not prevent a return: they may be due to the uneven placement that the return corrects.
+  void set_new_primary(bool is_new) { has_new_primary_ = is_new; }
   /// Ends that backoff.
   void allow_return(Instant now) { return_time_ = now; }
   /// A return has failed, or may not last. `is_receiver_slow` is for an `Action::move` and for
@@ -153,6 +156,7 @@ class FailoverPolicy {
   /// When `count_repeated_moves` reaches 0.
   Instant move_backoff_end_time_ = Instant::min();
   Instant return_time_;
+  bool has_new_primary_ = false;
   /// Counts the returns in a row that have failed or have not lasted.
   std::uint32_t return_failure_count_ = 0;
 };

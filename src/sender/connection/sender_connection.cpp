@@ -108,6 +108,9 @@ void SenderConnection::set_ranking(Instant now, const Ranking& ranking) {
   };
   receiver_index_ = attachment_ ? keep_receiver(receiver_index_) : 0;
   target_index_ = state_ == State::draining ? keep_receiver(target_index_) : 0;
+  if (endpoints_.front() != former_endpoints.front()) {
+    policy_.set_new_primary(true);
+  }
   primary_error_code_.reset();
   policy_.forget_move();
   policy_.reset_return_backoff();
@@ -278,6 +281,9 @@ void SenderConnection::handle_reply(Instant now) {
   state_ = State::paused;
   failure_count_ = 0;
   refused_attach_time_.reset();
+  if (receiver_index_ == 0) {
+    policy_.set_new_primary(false);
+  }
   // The previous receiver may still be running, and cannot learn of this one from its store.
   const bool has_other_store = ledger_.get_store_id().value_or(reply.store_id) != reply.store_id;
   if (has_other_store) {
@@ -679,6 +685,7 @@ Instant SenderConnection::check_return(Instant now) {
     start_attachment(now, return_probe_, *endpoints_[return_index_], true);
   } else if (return_probe_->error) {
     report_refused_return(*return_probe_->error);
+    policy_.set_new_primary(false);
     // Probes of a silent receiver are small, and it may be back at any time.
     if (!return_probe_->was_unanswered) {
       policy_.raise_return_backoff();
