@@ -36,8 +36,16 @@ The text does not show a rule, so the server has to be asked. The last option wa
 | Read `relhasrules` once | It misses a rule that is added later. |
 | Read it in each transaction | A REPEATABLE READ snapshot misses a rule whose creation the insert has waited for. |
 | Put the insert into a `WITH` | The server allows a single unconditional `DO INSTEAD` there. |
-| An empty `INSERT ... ON CONFLICT DO NOTHING`, which the rewriter refuses for every rule | Running it fires statement triggers, and `EXPLAIN` plans it each time. |
+| An empty `INSERT ... ON CONFLICT DO NOTHING`, which the rewriter refuses for most rules | Running it fires statement triggers, and `EXPLAIN` plans it each time. |
 | **Only parse that statement,** in the same pipeline | Parsing runs the rewriter and locks the table. It adds no round trip. After a refusal, the transaction is repeated without joining. |
+
+A comparison with `execute` then found three cases that this probe had passed, each with wrong rows and no error.
+
+| Case | Change |
+| --- | --- |
+| `DO ALSO` on an automatically updatable view, for which the rewriter allows `ON CONFLICT` | The probe is inside a `WITH`. |
+| A conditional `DO INSTEAD NOTHING` that skips duplicates, and has no action to refuse | The probe has a `RETURNING`. |
+| `SET LOCAL search_path` between two inserts with one text | The probe is repeated after any other statement. |
 
 An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 µs at the server, one run each), so larger arrays would only use memory.
 

@@ -35,13 +35,14 @@ bool InsertJoiner::can_join_row(const Row& row) const {
 
 void InsertJoiner::add_row(std::string_view text, Row parameters) {
   if (text != text_ || !can_join_row(parameters)) {
-    flush_rows();
+    queue_rows();
   }
   if (text != text_) {
     text_ = text;
     statement_ = InsertStatement::parse(text);
   }
   if (!statement_ || parameters.size() != statement_->get_parameter_count()) {
+    flush_rows();
     queue_statement_({text_, std::move(parameters)});
     return;
   }
@@ -54,6 +55,11 @@ void InsertJoiner::add_row(std::string_view text, Row parameters) {
 }
 
 void InsertJoiner::flush_rows() {
+  queue_rows();
+  valid_probes_.clear();
+}
+
+void InsertJoiner::queue_rows() {
   std::vector<Row> rows = std::exchange(rows_, {});
   std::vector<bool> has_values;
   for (const std::size_t type : std::exchange(types_, {})) {
@@ -76,7 +82,8 @@ void InsertJoiner::flush_rows() {
       }
     }
   }
-  if (queued_probes_.insert(statement_->get_rule_probe()).second) {
+  if (valid_probes_.insert(statement_->get_rule_probe()).second) {
+    queued_probes_.insert(statement_->get_rule_probe());
     queue_statement_({.text = statement_->get_rule_probe(), .is_probe = true});
   }
   queue_statement_(

@@ -28,11 +28,14 @@ class InsertJoiner {
 
  private:
   bool can_join_row(const Row& row) const;
+  void queue_rows();
 
   std::function<void(Statement)> queue_statement_;
   std::function<bool(const std::string&)> is_probe_refused_;
-  /// A probe locks its table, so no rule can be added until the transaction ends.
   std::set<std::string> queued_probes_;
+  /// Those since the latest other statement, which may have changed `search_path`. A probe locks
+  /// its table, so no other transaction can add a rule.
+  std::set<std::string> valid_probes_;
   /// The text of the latest row, and its statement if it can be joined.
   std::string text_;
   std::optional<InsertStatement> statement_;

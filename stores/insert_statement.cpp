@@ -157,8 +157,11 @@ std::optional<InsertStatement> InsertStatement::parse(std::string_view text) {
 
   InsertStatement statement;
   statement.head_ = text.substr(0, keyword->offset);
-  statement.rule_probe_ = std::string(text.substr(0, table->offset + table->text.size())) +
-                          " DEFAULT VALUES ON CONFLICT DO NOTHING";
+  // ON CONFLICT is refused for a rule with an action, except on an updatable view. WITH is refused
+  // there, and RETURNING for DO INSTEAD NOTHING.
+  statement.rule_probe_ = "WITH probe AS (" +
+                          std::string(text.substr(0, table->offset + table->text.size())) +
+                          " DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING 1) SELECT";
   std::size_t segment_offset = opening->offset + 1;
   for (int depth = 1; depth != 0;) {
     const Token* token = reader.take_token();

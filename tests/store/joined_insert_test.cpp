@@ -229,6 +229,52 @@ TEST_F(PostgresJoinedInsertTest, ARuleRunsForEachRow) {
   EXPECT_EQ(failure_count_, 0);
 }
 
+TEST_F(PostgresJoinedInsertTest, ARuleOfAnUpdatableViewRunsForEachRow) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+      CREATE TABLE totals AS SELECT 0::bigint AS total;
+      CREATE TABLE entries (tag BIGINT);
+      CREATE VIEW entry_view AS TABLE entries;
+      CREATE RULE add_tag AS ON INSERT TO entry_view
+        DO UPDATE totals SET total = total + NEW.tag)"));
+  apply_batch(3, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    transaction.insert_row("INSERT INTO entry_view VALUES ($1)", 1);
+  });
+  expect_delivered(sender_, 4);
+  EXPECT_EQ(query_value("SELECT total FROM totals"), "3");
+}
+
+TEST_F(PostgresJoinedInsertTest, TheConditionOfARuleWithoutAnActionSeesTheEarlierRows) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+      CREATE TABLE entries (tag BIGINT);
+      CREATE RULE skip_duplicate AS ON INSERT TO entries
+        WHERE EXISTS (SELECT FROM entries WHERE tag = NEW.tag) DO INSTEAD NOTHING)"));
+  apply_batch(3, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    transaction.insert_row("INSERT INTO entries VALUES ($1)", 1);
+  });
+  expect_delivered(sender_, 4);
+  EXPECT_EQ(query_value("SELECT count(*) FROM entries"), "1");
+}
+
+TEST_F(PostgresJoinedInsertTest, ARuleRunsForEachRowAfterAChangeOfTheSearchPath) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+      CREATE TABLE totals AS SELECT 0::bigint AS total;
+      CREATE TABLE entries (tag BIGINT);
+      CREATE SCHEMA tenant;
+      CREATE TABLE tenant.entries (tag BIGINT);
+      CREATE RULE add_tag AS ON INSERT TO tenant.entries
+        DO UPDATE totals SET total = total + NEW.tag)"));
+  apply_batch(1, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    for (const std::string schema : {"tenant", "public"}) {
+      for (const int tag : {1, 2, 3}) {
+        transaction.insert_row("INSERT INTO entries VALUES ($1)", tag);
+      }
+      transaction.execute("SET LOCAL search_path = " + schema);
+    }
+  });
+  expect_delivered(sender_, 2);
+  EXPECT_EQ(query_value("SELECT total FROM totals"), "6");
+}
+
 TEST_F(PostgresJoinedInsertTest, RowsAreJoinedForATableThatCannotRunTheRuleProbe) {
   ASSERT_TRUE(backend_.execute_sql(
       "CREATE DOMAIN amount AS BIGINT NOT NULL;"
