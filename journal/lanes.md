@@ -42,6 +42,25 @@ not simulated one by one, since a run takes 5 minutes. Moving lanes by load, bey
 
 Storing the width in the outbox would not help a new outbox or one in memory. A short window at all times would widen a sender at every burst.
 
+**A new preferred member** was at first subject to the rule for a return, which refuses a primary with a longer wait. An uneven start causes such waits, so it kept itself.
+Without that check, the worst second of `group-failover.toml`, simulated for 7 s at 86% load, fell from 643, 2,371 and 808 ms to 433, 618 and 593 ms in three seeds. A fixed group had 184 ms
+in the first seed. Slots of 1/800 of a link gave 378, 654 and 469 ms, with 7.4 sessions for each gateway instead of 6.0, and were not kept.
+
+## Results
+
+All of these runs precede that last change.
+
+| Scenario | Worst-second p99 |
+| --- | --- |
+| `fleet-failover.toml` with 8 lanes, simulated, seeds 1 to 5 | 112, 129, 317, 127 and 131 ms |
+| `group-failover.toml`, simulated, first 16 s | 231 ms with lanes, and 251 ms as a fixed group |
+| `elastic-group.toml`, simulated | 144 ms |
+| `elastic-group.toml`, real sockets on 32 cores | 211 ms with 34 s of steal. Invalid: 7,920 ms with 176 s of steal, and a run with 845 s that did not drain, with 127,456 violations whose kinds were not recorded. |
+| `group-failover.toml` with 8 lanes, real sockets on 32 cores | All invalid: 24,941 ms with 22 s of steal, 26,642 ms with 49 s, and a run with 658 s that did not drain, with 46,938 violations whose kinds were not recorded. |
+
+In the two finished real runs of `group-failover.toml`, the median stayed below 80 ms while some messages waited from the start until the load ended. Heavy gateways whose
+moves were refused would explain that. It has not been confirmed, and the real runs have not been repeated.
+
 ## Idle lanes
 
 Eight lanes on one session sent as many packets as one connection, but every wake-up visited eight connections, and every status and window frame was written eight times.
