@@ -16,10 +16,11 @@ constexpr const char* kListTables =
 constexpr const char* kCountViolations =
     "SELECT count(*) FROM pragma_foreign_key_check($1, 'main')";
 /// Returns, for each foreign key of table $1, a query that counts its violations. As in SQLite's
-/// own check, the comparison has the parent's affinity and collation.
+/// own check, the comparison has the parent's affinity and collation. Unlike IS NOT NULL, `typeof`
+/// needs no collation or index of the child's column.
 constexpr const char* kListKeyQueries = R"(
   SELECT printf('SELECT count(*) FROM main."%w" AS child WHERE ', $1) ||
-         group_concat(printf('child."%w" IS NOT NULL', "from"), ' AND ') ||
+         group_concat(printf('typeof(child."%w") <> ''null''', "from"), ' AND ') ||
          iif(EXISTS (SELECT 1 FROM pragma_table_info("table", 'main')),
              printf(' AND NOT EXISTS (SELECT 1 FROM main."%w" AS parent WHERE %s)', "table",
                     group_concat(printf('parent."%w" = +child."%w"', parent_column, "from"),

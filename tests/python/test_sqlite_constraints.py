@@ -149,7 +149,9 @@ class SqliteConstraintTest(EndpointCase):
                 "CREATE TABLE books (year INTEGER, code COLLATE NOCASE, PRIMARY KEY (code, year));"
                 "CREATE TABLE pages (id INTEGER PRIMARY KEY);"
                 'CREATE TABLE "my ""notes" (name REFERENCES users (name), code, year TEXT,'
-                " page REFERENCES pages (id), FOREIGN KEY (code, year) REFERENCES books);"
+                " page COLLATE by_length REFERENCES pages (id),"
+                " FOREIGN KEY (code, year) REFERENCES books);"
+                'CREATE INDEX notes_by_page ON "my ""notes" (page);'
                 "INSERT INTO books VALUES (2000, 'A'), (2001, 'A');"
                 "INSERT INTO pages VALUES (1), (2);"
                 """INSERT INTO "my ""notes" VALUES ('x', 'a', '2000', 1), ('x', NULL, 1, NULL)"""
