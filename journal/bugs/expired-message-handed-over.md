@@ -46,7 +46,7 @@ read for each socket read.
 
 **A stop of the receiver's clocks before the message.** Seed 520054114 at `bf6ba01` handed a message over 54 ms late. All clocks of the receiver had stopped for 111 ms before the message was accepted. The next status
 corrects the estimate of the sender's clock only to within its own one-way delay, so a shorter stop leaves the same timestamps as a path whose delay has fallen by that much. Assuming a stop would need a round trip before each
-hand-over, and the clocks could stop after that too. The manual excludes such a stop, and the oracle now excuses those since the receiver's start instead of those since the acceptance.
+hand-over, and the clocks could stop after that too. The manual excludes such a stop, and the oracle now excuses up to 500 ms of those before the acceptance. It first excused their whole length, so one long stop hid every later fault of that receiver.
 
 **Limits.** The lifetime excludes the time in the network, and a step of the wall clock during a pause can add up to its size. So can the time until
 the last TCP segment, if that arrives in the last second of the pause and its sender then stops before the expiry.

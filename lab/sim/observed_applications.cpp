@@ -22,6 +22,17 @@ std::string describe_event(const Event& event) {
   return event.error ? fmt::format("{}: {}", text, event.error->message) : text;
 }
 
+/// Returns how long after its expiry `receiver` may hand over a message that is `age` old.
+Duration compute_expiry_tolerance(const Process& receiver, Duration age) {
+  // docs/message-options.md allows one second, and no host can know of time that it has not
+  // counted.
+  const Duration since_acceptance = receiver.compute_uncounted_time(age);
+  // A status corrects an earlier stop of the clocks to within its one-way delay.
+  constexpr Duration kMaxStatusDelay = 500ms;
+  const Duration earlier = receiver.compute_uncounted_time(Duration::max()) - since_acceptance;
+  return 1001ms + since_acceptance + std::min(earlier, kMaxStatusDelay);
+}
+
 }  // namespace
 
 ObservedSender::ObservedSender(Environment& environment, const lab::Scenario& scenario,
@@ -334,11 +345,10 @@ void ObservedReceiver::receive_batch() {
     if (!oracle_.record_hand_over(hand_over)) {
       return;
     }
-    // docs/message-options.md allows one second. No host can know of time that it has not counted,
-    // and a session's estimate of its sender's clock can be older than the message.
     if (const MessageHistory& message = oracle_.get_messages()[tag];
         message.expiry_time &&
-        now > *message.expiry_time + 1001ms + host_.get_process().get_uncounted_time()) {
+        now > *message.expiry_time +
+                  compute_expiry_tolerance(host_.get_process(), now - message.accept_time)) {
       environment_.report_violation(
           fmt::format("P2: handed over more than a second after its expiry (tag {})", tag));
     }

@@ -8,7 +8,7 @@ namespace pullwire::sim {
 void Process::start() {
   is_alive_ = true;
   ++incarnation_;
-  uncounted_time_ = {};
+  uncounted_suspends_.clear();
 }
 
 void Process::kill() {
@@ -35,9 +35,22 @@ void Process::end_suspend(bool is_counted) {
   if (--suspend_count_ == 0) {
     const Instant begin_time = std::exchange(suspend_time_, loop_.get_time());
     clock_offset_ -= suspend_time_ - begin_time;
-    (is_counted ? suspended_time_ : uncounted_time_) += suspend_time_ - begin_time;
+    if (is_counted) {
+      suspended_time_ += suspend_time_ - begin_time;
+    } else {
+      uncounted_suspends_.emplace_back(begin_time, suspend_time_);
+    }
   }
   resume();
+}
+
+Duration Process::compute_uncounted_time(Duration period) const {
+  const Instant start_time = loop_.get_time() - period;
+  Duration total{};
+  for (const auto& [begin_time, end_time] : uncounted_suspends_) {
+    total += std::max(end_time, start_time) - std::max(begin_time, start_time);
+  }
+  return total;
 }
 
 void Process::post(Duration delay, Callback callback) {

@@ -41,8 +41,9 @@ class Process {
   void end_suspend(bool is_counted);
   /// Returns the total length of the counted suspends.
   Duration get_suspended_time() const { return suspended_time_; }
-  /// Returns the total length of the other suspends that have ended since the latest start.
-  Duration get_uncounted_time() const { return uncounted_time_; }
+  /// Returns how much of the last `period` the host has spent in the other suspends that have ended
+  /// since the latest start.
+  Duration compute_uncounted_time(Duration period) const;
 
   /// Runs `callback` after `delay`: later if the process is paused, and never if it dies first.
   void post(Duration delay, Callback callback);
@@ -56,7 +57,8 @@ class Process {
   /// When the current suspend began, or the latest one ended.
   Instant suspend_time_;
   Duration suspended_time_{};
-  Duration uncounted_time_{};
+  /// The global times at which each began and ended.
+  std::vector<std::pair<Instant, Instant>> uncounted_suspends_;
   std::uint32_t incarnation_ = 0;
   std::vector<Callback> postponed_;
 };
