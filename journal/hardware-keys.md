@@ -20,6 +20,15 @@ the engine of that name. Files are still read by the library, so that the files 
 
 Only a certificate with the receiver's role derives the secret, so a gateway's token does no extra work.
 
+An RSA-PSS key whose parameters demand a salt has no deterministic signature, so it gets the random secret too.
+
+**Failures of a token,** tried with SoftHSM and libp11 0.4.12.
+
+| Case | First result | Now |
+| --- | --- | --- |
+| A wrong PIN | Exit status 1, which the systemd units restart each second, until a real token would lock. | `invalid_argument` and status 2 once the token has asked for the PIN. An absent token still gives 1. |
+| A reload after the key was deleted, or its token was absent | It succeeded with the engine's cached handle, and every handshake failed. | Each load signs once, and a failing engine instance is replaced. That finds a new key. SoftHSM does not recover from the absence of its directory without a restart. |
+
 **A TPM,** tried by hand with swtpm 0.7, tpm2-abrmd and tpm2-openssl 1.1.1, with a P-256 and an RSA key at each end. CI tests only SoftHSM.
 
 | OpenSSL's `default_properties` | Result |

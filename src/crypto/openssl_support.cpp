@@ -17,7 +17,6 @@ Error make_pem_error(std::string_view source, std::string_view cause) {
 
 // Concatenated files have a byte-order mark before each block, and OpenSSL skips only the first.
 OpenSslPointer<BIO> open_pem(std::string_view pem) {
-  constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
   ERR_clear_error();
   auto stream = adopt_object(BIO_new(BIO_s_mem()));
   BIO_set_mem_eof_return(stream.get(), 0);

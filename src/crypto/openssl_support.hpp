@@ -18,6 +18,9 @@
 
 namespace pullwire {
 
+/// In UTF-8. Some editors begin a text file with it.
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
 /// At least 112 bits: RSA 2048 or any elliptic curve of TLS 1.3.
 inline constexpr int kSecurityLevel = 2;
 

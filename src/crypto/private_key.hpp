@@ -12,7 +12,8 @@ namespace pullwire {
 /// Whether `location` begins with a URI scheme, and is not the name of a file.
 bool is_key_uri(const std::filesystem::path& location);
 
-/// Uses the OSSL_STORE loader of the URI's scheme, or else the engine with that name.
+/// Uses the OSSL_STORE loader of the URI's scheme, or else the engine with that name. A failure
+/// that may have counted as a wrong PIN is `invalid_argument`.
 Result<OpenSslPointer<EVP_PKEY>> load_private_key(const std::string& uri,
                                                   std::string_view passphrase);
 

@@ -32,10 +32,13 @@ class HardwareKeyTest(CommandCase):
         self.run_program(
             "softhsm2-util", "--init-token", "--free", "--label=hsm", "--pin", PIN, "--so-pin=5678"
         )
-        self.run_program(
-            *("pkcs11-tool", f"--module={MODULE}", "--login", "--pin", PIN, "--keypairgen"),
-            *(f"--label={name}", "--id=01", *key_options),
-        )
+        return self.generate_key(name, key_options)
+
+    def run_token_tool(self, *arguments: str) -> None:
+        self.run_program("pkcs11-tool", f"--module={MODULE}", "--login", "--pin", PIN, *arguments)
+
+    def generate_key(self, name: str, key_options: list[str]) -> list[str]:
+        self.run_token_tool("--keypairgen", f"--label={name}", "--id=01", *key_options)
         uri = f"pkcs11:token=hsm;object={name}"
         self.run_program(
             *("openssl", "req", "-new", "-engine", "pkcs11", "-keyform", "engine", "-key", uri),
@@ -90,6 +93,35 @@ class HardwareKeyTest(CommandCase):
         self.write_file("pin", b"4321")
         result = self.run_command("doctor", "--config=etc/gateway.toml", status=1)
         self.assertIn("cannot load the private key with a passphrase", result.stdout)
+
+    def test_only_a_failure_that_counts_no_pin_attempt_lets_systemd_restart(self) -> None:
+        command = ["receive", "--credentials=pki/agg", "--directory=inbox", "--listen=127.0.0.1:0"]
+        command += self.enroll_key("agg", EC_FOR_SIGNATURES)
+        errors = {b"4321": "PIN incorrect", b"": "it needs one", PIN.encode("utf-16"): "UTF-16"}
+        for pin, error in errors.items():
+            self.write_file("pin", pin)
+            self.assertIn(error, self.run_command(*command, status=2).stderr)
+        self.write_file("pin", PIN.encode())
+        (self.directory / "agg-tokens").rename(self.directory / "absent")
+        (self.directory / "agg-tokens").mkdir()
+        self.run_command(*command, status=1)
+
+    def test_pin_file_may_have_a_byte_order_mark_and_any_line_ending(self) -> None:
+        options = self.enroll_key("gw1", EC_FOR_SIGNATURES)
+        for text in (PIN, f"{PIN}\r\n", f"\ufeff{PIN}\r\n"):
+            self.write_file("pin", text.encode())
+            result = self.run_command("doctor", "--credentials=pki/gw1", *options)
+            self.assertIn("the name is gw1", result.stdout)
+
+    def test_reload_fails_without_the_key_and_then_finds_its_replacement(self) -> None:
+        receiver = self.start_receiver("--directory=inbox", *self.enroll_key("agg", RSA))
+        for object_type in ("privkey", "pubkey"):
+            self.run_token_tool("--delete-object", f"--type={object_type}", "--id=01")
+        result = self.run_command("reload", str(receiver.child.pid), status=1)
+        self.assertIn("cannot load the private key", result.stderr)
+        self.generate_key("agg", RSA)
+        self.run_command("reload", str(receiver.child.pid))
+        self.send_files(self.write_file("file", b"content"))
 
     def test_encrypted_key_is_reloaded(self) -> None:
         self.run_program(

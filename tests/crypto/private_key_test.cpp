@@ -76,9 +76,11 @@ TEST_F(EncryptedKey, AUriNeedsAKnownSchemeAndNoPin) {
   files.private_key = "absent:key";
   EXPECT_THAT(describe_result(Credentials::load_files(files)),
               HasSubstr("no provider or engine for the scheme absent"));
-  files.private_key = "pkcs11:object=key?pin-value=1234";
-  EXPECT_EQ(describe_result(Credentials::load_files(files)),
-            "the private_key URI has a pin-value; pass the PIN as the passphrase");
+  for (const char* uri : {"pkcs11:object=key?pin-value=1234", "PKCS11:?pin-value=1234"}) {
+    files.private_key = uri;
+    EXPECT_EQ(describe_result(Credentials::load_files(files)),
+              "the private_key URI has a pin-value; pass the PIN as the passphrase");
+  }
 }
 
 TEST_F(EncryptedKey, AFileWhoseNameHasAColonIsNoUri) {

@@ -6,6 +6,7 @@
 
 #include "common/errors.hpp"
 #include "common/values.hpp"
+#include "crypto/openssl_support.hpp"
 #include "files/file_io.hpp"
 #include "runtime/net/socket_address.hpp"
 
@@ -53,8 +54,16 @@ CredentialFiles EndpointSettings::resolve_files() const {
 }
 
 std::string EndpointSettings::read_passphrase() const {
-  const std::string text = passphrase_file_.empty() ? "" : read_text_file(passphrase_file_);
-  return text.substr(0, text.find_first_of("\r\n"));
+  std::string text = passphrase_file_.empty() ? "" : read_text_file(passphrase_file_);
+  if (text.starts_with(kByteOrderMark)) {
+    text.erase(0, kByteOrderMark.size());
+  }
+  text = text.substr(0, text.find_first_of("\r\n"));
+  if (text.find('\0') != std::string::npos) {
+    throw UsageError(fmt::format("the passphrase_file {} has a zero byte; convert UTF-16 to UTF-8",
+                                 passphrase_file_.native()));
+  }
+  return text;
 }
 
 Credentials EndpointSettings::load_credentials() const {
