@@ -68,6 +68,10 @@ void free_context(Context* context) {
   delete context;
 }
 
+void forget_events(Context* context) {
+  context->get_polled_events().clear();
+}
+
 std::string_view copy_bytes(const void* data, std::size_t size) {
   return {static_cast<const char*>(data), size};
 }
@@ -120,6 +124,7 @@ std::vector<NativeMethod> list_endpoint_methods() {
           bind_method<take_log_line>("takeLogLine"),
           bind_method<create_context>("createContext"),
           bind_method<free_context>("freeContext"),
+          bind_method<forget_events>("forgetEvents"),
           bind_method<copy_bytes>("copyBytes"),
           bind_method<wait_until_readable>("waitUntilReadable"),
           bind_method<load_credentials<pullwire_credentials_load_files_with_passphrase>>(

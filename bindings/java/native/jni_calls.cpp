@@ -119,8 +119,9 @@ extern "C" JNIEXPORT jint JNI_OnLoad(JavaVM* machine, void* /*reserved*/) {
   exception_class = static_cast<jclass>(
       environment->NewGlobalRef(environment->FindClass("org/pullwire/PullwireException")));
   jclass owner = environment->FindClass("org/pullwire/Native");
-  for (const auto list_methods : {list_endpoint_methods, list_sender_methods, list_receiver_methods,
-                                  list_consumer_methods, list_driver_methods, list_fleet_methods}) {
+  for (const auto list_methods :
+       {list_endpoint_methods, list_sender_methods, list_completion_methods, list_receiver_methods,
+        list_consumer_methods, list_driver_methods, list_fleet_methods}) {
     if (!register_methods(environment, owner, list_methods())) {
       return JNI_ERR;
     }

@@ -204,6 +204,7 @@ Handle* create_handle(Function function, Arguments... arguments) {
 /// Each lists the methods of its source file.
 std::vector<NativeMethod> list_endpoint_methods();
 std::vector<NativeMethod> list_sender_methods();
+std::vector<NativeMethod> list_completion_methods();
 std::vector<NativeMethod> list_receiver_methods();
 std::vector<NativeMethod> list_consumer_methods();
 std::vector<NativeMethod> list_driver_methods();

@@ -1,4 +1,6 @@
 // The native methods of receivers and their messages.
+#include <algorithm>
+
 #include "endpoint.hpp"
 
 namespace pullwire::java {
@@ -17,14 +19,19 @@ pullwire_receiver* open_receiver(Options options, Context* context, bool has_aut
   return create_handle<pullwire_receiver>(pullwire_receiver_open, &converted);
 }
 
-std::vector<pullwire_message*> receive_batch(pullwire_receiver* receiver, std::int64_t timeout,
-                                             std::uint32_t max_count) {
+/// Returns a `long[]` of the messages, or releases them if the heap has no room for it.
+jobject receive_batch(pullwire_receiver* receiver, std::int64_t timeout, std::uint32_t max_count) {
   std::vector<pullwire_message*> messages(max_count);
   std::size_t count = 0;
   check_status(
       pullwire_receiver_receive_batch(receiver, timeout, messages.data(), max_count, &count));
   messages.resize(count);
-  return messages;
+  try {
+    return Mapping<decltype(messages)>::to_java(find_environment(), messages);
+  } catch (const PendingException&) {
+    std::ranges::for_each(messages, pullwire_message_release);
+    throw;
+  }
 }
 
 pullwire_status set_sender_policy(pullwire_receiver* receiver, const char* sender_name,
@@ -49,7 +56,8 @@ std::string get_metrics(const pullwire_receiver* receiver, const Context* contex
                                                           take_snapshot(receiver, true).get());
 }
 
-pullwire_status consume_messages(const std::vector<pullwire_message*>& messages) {
+pullwire_status consume_messages(std::vector<pullwire_message*> messages) {
+  std::erase(messages, nullptr);
   return pullwire_message_consume_all(messages.data(), messages.size());
 }
 

@@ -65,19 +65,6 @@ jbyteArray try_send(Destination* destination, jbyteArray payload, std::uint64_t 
   return make_byte_array(environment, encode_value(id));
 }
 
-std::vector<pullwire_completion*> poll_completions(pullwire_sender* sender) {
-  std::vector<pullwire_completion*> completions;
-  const auto append_completion = [](void* output, pullwire_completion* completion) {
-    static_cast<decltype(completions)*>(output)->push_back(completion);
-  };
-  check_status(pullwire_sender_poll_completions(sender, 0, append_completion, &completions));
-  return completions;
-}
-
-pullwire_status acknowledge_completions(const std::vector<pullwire_completion*>& completions) {
-  return pullwire_completion_acknowledge_all(completions.data(), completions.size());
-}
-
 std::string get_recovered_state(const pullwire_connection* connection) {
   const pullwire_recovered_state* state = pullwire_connection_get_recovered_state(connection);
   if (state == nullptr) {
@@ -155,10 +142,6 @@ std::vector<NativeMethod> list_sender_methods() {
       bind_method<cancel_message>("cancelMessage"),
       bind_method<abort_unstored_message>("abortUnstoredMessage"),
       bind_method<pullwire_sender_get_descriptor>("getSenderDescriptor"),
-      bind_method<poll_completions>("pollCompletions"),
-      bind_method<encode_value<const pullwire_completion*>>("encodeCompletion"),
-      bind_method<acknowledge_completions>("acknowledgeCompletions"),
-      bind_method<pullwire_completion_free>("freeCompletion"),
       bind_method<poll_events<pullwire_sender_poll_events, pullwire_sender>>("pollSenderEvents"),
       bind_method<pullwire_sender_acknowledge_reports>("acknowledgeReports"),
       bind_method<change_uplink<pullwire_sender_add_uplink>>("addUplink"),

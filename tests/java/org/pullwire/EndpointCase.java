@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -126,6 +128,17 @@ abstract class EndpointCase {
       count++;
     }
     return count;
+  }
+
+  static Process startJvm(Class<?> mainClass, List<String> options, String... arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of("java", "-cp",
+        System.getProperty("java.class.path"), "-Dtest.address=" + PRIVATE_ADDRESS,
+        "-Dtest.credentials=" + System.getProperty("test.credentials")));
+    command.addAll(options);
+    command.add(mainClass.getName());
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command).redirectError(ProcessBuilder.Redirect.INHERIT).start();
   }
 
   static <T> Task<T> startTask(Callable<T> action) {

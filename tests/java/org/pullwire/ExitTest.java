@@ -3,6 +3,7 @@ package org.pullwire;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.stream.Collectors;
@@ -51,11 +52,8 @@ class ExitTest extends EndpointCase {
   @ParameterizedTest
   @ValueSource(strings = {"return", "exit", "callback"})
   void theNextStartGetsTheRemainingOutcomes(String mode) throws Exception {
-    Process process = new ProcessBuilder("java", "-cp", System.getProperty("java.class.path"),
-        "-Dtest.credentials=" + System.getProperty("test.credentials"),
-        "-Dtest.address=" + PRIVATE_ADDRESS, ExitTest.class.getName(),
-        directory.resolve("outbox").toString(), mode)
-        .redirectError(ProcessBuilder.Redirect.INHERIT).start();
+    Process process =
+        startJvm(ExitTest.class, List.of(), directory.resolve("outbox").toString(), mode);
     Set<Long> tags = process.inputReader().lines().map(Long::valueOf).collect(Collectors.toSet());
     assertEquals(0, process.waitFor());
 

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -197,6 +199,34 @@ class JdbcConsumerTest extends EndpointCase {
     deliverTags(1);
     assertThrows(IllegalStateException.class, take(lateCalls));
     assertThrows(IllegalStateException.class, take(lateCalls));
+  }
+
+  @Test
+  void aStatementEndsWithApply() throws Exception {
+    BlockingQueue<Statement> statements = new LinkedBlockingQueue<>();
+    closeLater(buildConsumer((connection, batch) -> {
+      Statement statement = connection.prepareStatement("INSERT INTO ledger (tag) VALUES (7)");
+      assertSame(connection, statement.getConnection());
+      statements.add(statement);
+      statements.add(statement.unwrap(PreparedStatement.class));
+    }).open());
+    assertEquals(Outcome.DELIVERED, deliverTags(1).get(1L).outcome());
+    assertThrows(IllegalStateException.class, ((PreparedStatement) take(statements))::execute);
+    assertTrue(take(statements).isClosed());
+    assertEquals(List.of(), readLedger());
+  }
+
+  @Test
+  void theStatementTimeoutInterruptsApply() throws Exception {
+    AtomicBoolean isFirstCall = new AtomicBoolean(true);
+    closeLater(buildConsumer((connection, batch) -> {
+      insertRows(connection, batch);
+      if (isFirstCall.getAndSet(false)) {
+        new CountDownLatch(1).await();
+      }
+    }).statementTimeout(Duration.ofSeconds(4)).maxDeliveryCount(1).open());
+    assertEquals(Outcome.DELIVERED, deliverTags(1).get(1L).outcome());
+    assertEquals(List.of(1L), readLedger());
   }
 
   @Test

@@ -33,6 +33,11 @@ final class CallbackThread {
     executor.scheduleWithFixedDelay(wrapTask(task), 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /** An OutOfMemoryError in the executor's own code ends its thread. */
+  void replaceEndedThread() {
+    executor.prestartCoreThread();
+  }
+
   /** Marks the calling thread, which is the library's, as one that runs callbacks. */
   void adoptCurrentThread() {
     CURRENT.set(this);
@@ -70,12 +75,14 @@ final class CallbackThread {
   }
 
   private Runnable wrapTask(Runnable task) {
+    // Loading a literal may allocate, and an error in the catch block would end a repeated task.
+    String failureText = "a task of the callback thread has failed";
     return () -> {
-      adoptCurrentThread();
       try {
+        adoptCurrentThread();
         task.run();
       } catch (Throwable failure) {
-        Log.writeFailure("a task of the callback thread has failed", failure);
+        Log.writeFailure(failureText, failure);
       }
     };
   }

@@ -1,13 +1,9 @@
 package org.pullwire;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -16,19 +12,29 @@ import java.util.function.Supplier;
 
 /**
  * Passes outcomes to the application's handler and to their futures. It acknowledges an outcome
- * only after the handler has returned for it.
+ * only after the handler has returned for it. A native queue has the outcomes until then, so each
+ * step can be repeated after an OutOfMemoryError. The counts are positions in that queue.
  */
 final class CompletionDispatcher {
+  static final int MAX_BATCH_SIZE = 4096;
+
   private final CallbackThread callbacks;
   private final Handler<List<Completion>> handler;
   private final int maxBatchSize;
   private final Map<MessageId, CompletableFuture<Completion>> futures = new ConcurrentHashMap<>();
   /** A send holds the read lock until it has registered its future. */
   private final ReadWriteLock registrationLock = new ReentrantReadWriteLock();
-  /** The native completions for which the handler has failed. Used on the callback thread. */
-  private final List<Long> failedPointers = new ArrayList<>();
+  private final long queue = Native.createCompletionQueue();
+  /** These two are written under the sender's poll lock. */
+  private volatile long polledCount;
+  private long postedCount;
+  /** Set when a task has failed by itself, and must be posted again. */
+  private volatile boolean hasAbortedTask;
+  /** These four are written on the callback thread; the first one also under this monitor. */
+  private long finishedCount;
+  private boolean hasFailedCompletions;
+  private boolean isRetryPosted;
   private Throwable lastFailure;
-  private volatile CountDownLatch lastBatchHandled = new CountDownLatch(0);
 
   CompletionDispatcher(
       CallbackThread callbacks, Handler<List<Completion>> handler, int maxBatchSize) {
@@ -53,25 +59,29 @@ final class CompletionDispatcher {
     }
   }
 
-  /** Takes ownership of the native completions. */
-  void dispatchCompletions(long[] pointers) {
-    if (pointers.length > 0) {
-      CountDownLatch handled = new CountDownLatch(1);
-      lastBatchHandled = handled;
-      callbacks.post(() -> {
-        try {
-          handleCompletions(pointers);
-        } finally {
-          handled.countDown();
-        }
-      });
+  /** Passes the sender's new outcomes to the callback thread, and returns their number. */
+  int pollCompletions(Handle sender) {
+    long previousCount = polledCount;
+    long end = sender.call(pointer -> Native.pollCompletions(queue, pointer));
+    polledCount = end;
+    if (hasAbortedTask) {
+      hasAbortedTask = false;
+      postedCount = -1;
     }
+    if (end > postedCount) {
+      callbacks.post(() -> handleCompletions(end));
+      postedCount = end;
+    }
+    return (int) (end - previousCount);
   }
 
-  /** Waits until the handler has been called for the completions that were dispatched so far. */
-  void waitUntilHandled(Deadline deadline) throws InterruptedException {
-    if (!lastBatchHandled.await(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {
-      throw new PullwireException(ErrorCode.TIMEOUT, "timed out: a callback has not returned");
+  /** Waits until the handler has been called for the completions that were polled so far. */
+  synchronized void waitUntilHandled(Deadline deadline) throws InterruptedException {
+    for (long end = polledCount; finishedCount < end;) {
+      if (deadline.hasPassed()) {
+        throw new PullwireException(ErrorCode.TIMEOUT, "timed out: a callback has not returned");
+      }
+      TimeUnit.NANOSECONDS.timedWait(this, deadline.getRemainingNanoseconds());
     }
   }
 
@@ -88,11 +98,10 @@ final class CompletionDispatcher {
 
   /** Frees what the handler has not taken, and reports that. The callback thread has ended. */
   void discardFailedCompletions() {
-    failedPointers.forEach(Native::freeCompletion);
-    if (!failedPointers.isEmpty()) {
+    long count = Native.freeCompletionQueue(queue);
+    if (count > 0) {
       throw new PullwireException(ErrorCode.CLOSED,
-          "the completion handler has failed for " + failedPointers.size() + " outcomes",
-          lastFailure);
+          "the completion handler has failed for " + count + " outcomes", lastFailure);
     }
   }
 
@@ -101,51 +110,72 @@ final class CompletionDispatcher {
     registrationLock.writeLock().unlock();
   }
 
-  private void handleCompletions(long[] pointers) {
-    waitForRegistrations();
-    boolean hadFailures = !failedPointers.isEmpty();
-    long[] handledPointers = new long[pointers.length];
-    int handledCount = 0;
-    for (int begin = 0; begin < pointers.length; begin += maxBatchSize) {
-      int count = Math.min(maxBatchSize, pointers.length - begin);
-      if (callHandler(pointers, begin, count)) {
-        System.arraycopy(pointers, begin, handledPointers, handledCount, count);
-        handledCount += count;
-      } else {
-        Arrays.stream(pointers, begin, begin + count).forEach(failedPointers::add);
+  private void handleCompletions(long end) {
+    try {
+      waitForRegistrations();
+      while (finishedCount < end) {
+        byte[] encoded =
+            Native.peekCompletions(queue, (int) Math.min(end - finishedCount, MAX_BATCH_SIZE));
+        handleBatches(RecordDecoder.decodeSequence(Completion.class, encoded));
       }
-    }
-    Native.acknowledgeCompletions(Arrays.copyOf(handledPointers, handledCount));
-    if (!hadFailures && !failedPointers.isEmpty()) {
-      callbacks.postRetry(this::retryFailedCompletions);
-      Log.writeFailure("the completion handler has failed, and is called again", lastFailure);
+      if (hasFailedCompletions && !isRetryPosted) {
+        callbacks.postRetry(this::retryFailedCompletions);
+        isRetryPosted = true;
+        Log.writeFailure("the completion handler has failed, and is called again", lastFailure);
+      }
+    } catch (Throwable failure) {
+      hasAbortedTask = true;
+      throw failure;
     }
   }
 
   private void retryFailedCompletions() {
-    long[] pointers = failedPointers.stream().mapToLong(Long::longValue).toArray();
-    failedPointers.clear();
-    handleCompletions(pointers);
+    isRetryPosted = false;
+    hasFailedCompletions = false;
+    handleCompletions(Native.requeueFailedCompletions(queue));
   }
 
-  private boolean callHandler(long[] pointers, int begin, int count) {
-    List<Completion> completions = new ArrayList<>(count);
+  private void handleBatches(List<Completion> completions) {
+    int handledCount = 0;
     try {
-      for (int index = begin; index < begin + count; index++) {
-        completions.add(
-            RecordDecoder.decodeValue(Completion.class, Native.encodeCompletion(pointers[index])));
+      for (int begin = 0; begin < completions.size(); begin += maxBatchSize) {
+        int count = Math.min(maxBatchSize, completions.size() - begin);
+        if (callHandler(completions.subList(begin, begin + count))) {
+          handledCount += count;
+        } else {
+          finishCompletions(handledCount, true);
+          handledCount = 0;
+          finishCompletions(count, false);
+          hasFailedCompletions = true;
+        }
       }
-      callbacks.adoptCurrentThread();
-      handler.handle(Collections.unmodifiableList(completions));
+    } finally {
+      finishCompletions(handledCount, true);
+    }
+  }
+
+  private void finishCompletions(int count, boolean areHandled) {
+    Native.finishCompletions(queue, count, areHandled);
+    synchronized (this) {
+      finishedCount += count;
+      notifyAll();
+    }
+  }
+
+  private boolean callHandler(List<Completion> completions) {
+    callbacks.adoptCurrentThread();
+    try {
+      handler.handle(completions);
       return true;
     } catch (Throwable failure) {
       lastFailure = failure;
       return false;
     } finally {
       for (Completion completion : completions) {
-        CompletableFuture<Completion> future = futures.remove(completion.id());
+        CompletableFuture<Completion> future = futures.get(completion.id());
         if (future != null) {
           future.complete(completion);
+          futures.remove(completion.id());
         }
       }
     }

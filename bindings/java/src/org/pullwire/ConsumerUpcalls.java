@@ -27,10 +27,11 @@ final class ConsumerUpcalls extends Upcalls {
     MessageBatch batch =
         new MessageBatch(RecordDecoder.decodeSequence(Message.class, messages), transaction);
     try {
-      try {
-        applier.apply(BatchConnection.wrapConnection(driver.getConnection(id), batch), batch);
+      try (BatchConnection connection = driver.lendConnection(id)) {
+        applier.apply(connection.getProxy(), batch);
       } finally {
         batch.deactivate();
+        driver.endLoan(id);
       }
       return true;
     } catch (Throwable failure) {
@@ -43,7 +44,7 @@ final class ConsumerUpcalls extends Upcalls {
   }
 
   boolean handleEvent(byte[] event) {
-    events.join().dispatchEvents(() -> event);
+    events.join().dispatchEvent(RecordDecoder.decodeValue(Event.class, event));
     return true;
   }
 

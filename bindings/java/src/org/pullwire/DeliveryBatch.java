@@ -1,7 +1,6 @@
 package org.pullwire;
 
 import java.util.AbstractList;
-import java.util.Arrays;
 import java.util.RandomAccess;
 
 /**
@@ -12,19 +11,27 @@ public final class DeliveryBatch extends AbstractList<Delivery>
     implements AutoCloseable, RandomAccess {
   private final Delivery[] deliveries;
 
+  private DeliveryBatch(Delivery[] deliveries) {
+    this.deliveries = deliveries;
+  }
+
   /** Takes ownership of the native messages, also if the heap has no room for their payloads. */
-  DeliveryBatch(long[] pointers) {
-    deliveries = new Delivery[pointers.length];
+  static DeliveryBatch wrapMessages(long[] pointers) {
+    Delivery[] deliveries = null;
+    int count = 0;
     try {
-      Arrays.setAll(deliveries, index -> new Delivery(
-          RecordDecoder.decodeValue(Message.class, Native.encodeMessage(pointers[index])),
-          pointers[index]));
+      for (deliveries = new Delivery[pointers.length]; count < pointers.length; count++) {
+        deliveries[count] = new Delivery(
+            RecordDecoder.decodeValue(Message.class, Native.encodeMessage(pointers[count])),
+            pointers[count]);
+      }
+      return new DeliveryBatch(deliveries);
     } catch (Throwable failure) {
       for (int index = 0; index < pointers.length; index++) {
-        if (deliveries[index] == null) {
-          Native.releaseMessage(pointers[index]);
-        } else {
+        if (index < count) {
           deliveries[index].close();
+        } else {
+          Native.releaseMessage(pointers[index]);
         }
       }
       throw failure;
@@ -43,13 +50,18 @@ public final class DeliveryBatch extends AbstractList<Delivery>
 
   /** Consumes each unsettled message, with less locking than single calls. */
   public void consumeAll() {
-    Native.consumeMessages(stream().mapToLong(Delivery::takePointerIfUnsettled)
-        .filter(pointer -> pointer != 0).toArray());
+    long[] pointers = new long[deliveries.length];
+    for (int index = 0; index < pointers.length; index++) {
+      pointers[index] = deliveries[index].takePointerIfUnsettled();
+    }
+    Native.consumeMessages(pointers);
   }
 
   /** Releases each unsettled message. It never consumes one. */
   @Override
   public void close() {
-    forEach(Delivery::close);
+    for (Delivery delivery : deliveries) {
+      delivery.close();
+    }
   }
 }

@@ -17,6 +17,8 @@ final class EventDispatcher {
   private final List<Event> unhandledReports = new ArrayList<>();
   /** Keeps a slow handler from accumulating equal WRITABLE events. */
   private final Set<Event> queuedWritableEvents = new HashSet<>();
+  /** Whether the native context may have events that are not queued yet. */
+  private boolean hasFailedPoll;
 
   /** {@code handler} may be null. {@code acknowledgeReport} follows its call for a report. */
   EventDispatcher(
@@ -26,20 +28,31 @@ final class EventDispatcher {
     this.acknowledgeReport = acknowledgeReport;
   }
 
-  /** Queues the encoded events of {@code poll} for the handler, and returns them. */
-  synchronized List<Event> dispatchEvents(Supplier<byte[]> poll) {
+  /**
+   * Passes the events of {@code poll} to {@code observer}, and queues them for the handler. After a
+   * failure, the native {@code context} keeps them for the next call.
+   */
+  synchronized void pollEvents(
+      long context, Supplier<byte[]> poll, Consumer<List<Event>> observer) {
+    hasFailedPoll = true;
     List<Event> events = RecordDecoder.decodeSequence(Event.class, poll.get());
-    for (Event event : events) {
-      if (handler == null || event.kind() == EventKind.STORED
-          || event.kind() == EventKind.WRITABLE && !queuedWritableEvents.add(event)) {
-        continue;
-      }
-      if (event.kind().isReport()) {
-        unhandledReports.add(event);
-      }
-      callbacks.post(() -> callHandler(event));
+    observer.accept(events);
+    events.forEach(this::dispatchEvent);
+    Native.forgetEvents(context);
+    hasFailedPoll = false;
+  }
+
+  synchronized void dispatchEvent(Event event) {
+    if (handler == null || event.kind() == EventKind.STORED
+        || queuedWritableEvents.contains(event)) {
+      return;
     }
-    return events;
+    callbacks.post(() -> callHandler(event));
+    if (event.kind().isReport()) {
+      unhandledReports.add(event);
+    } else if (event.kind() == EventKind.WRITABLE) {
+      queuedWritableEvents.add(event);
+    }
   }
 
   /**
@@ -47,6 +60,10 @@ final class EventDispatcher {
    * It is omitted while the handler has yet to get one of those; the call for that one covers all.
    */
   synchronized void acknowledgeHandledReports(Predicate<Event> isCovered, Runnable acknowledge) {
+    if (hasFailedPoll) {
+      throw new PullwireException(
+          ErrorCode.OUT_OF_MEMORY, "cannot acknowledge a report after a failed poll of the events");
+    }
     if (unhandledReports.stream().noneMatch(isCovered)) {
       acknowledge.run();
     }

@@ -19,6 +19,7 @@ final class JdbcDriver {
   private final DataSource dataSource;
   private final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
   private final Map<Long, java.sql.Connection> connections = new ConcurrentHashMap<>();
+  private final Map<Long, Thread> applyThreads = new ConcurrentHashMap<>();
 
   private interface SqlAction {
     void run(java.sql.Connection connection) throws SQLException;
@@ -33,8 +34,14 @@ final class JdbcDriver {
     return Native.openDatabaseStore(new Options().encode(), new JdbcDriver(dataSource));
   }
 
-  java.sql.Connection getConnection(long id) {
-    return connections.get(id);
+  /** Until {@link #endLoan}, an abort of the connection interrupts the calling thread. */
+  BatchConnection lendConnection(long id) {
+    applyThreads.put(id, Thread.currentThread());
+    return new BatchConnection(connections.get(id));
+  }
+
+  void endLoan(long id) {
+    applyThreads.remove(id);
   }
 
   boolean openConnection(long id, long call) {
@@ -90,6 +97,10 @@ final class JdbcDriver {
   }
 
   boolean abortConnection(long id) {
+    applyThreads.computeIfPresent(id, (key, thread) -> {
+      thread.interrupt();
+      return null;
+    });
     return runAction(id, 0, connection -> connection.abort(Runnable::run));
   }
 

@@ -14,12 +14,11 @@ final class Log {
 
   /** Starts the thread that writes the native library's lines. */
   static void startForwarding() {
-    Threads.startDaemon("pullwire-log", () -> {
-      while (true) {
-        Native.waitForLogLine();
-        writeQueuedLines();
-      }
-    });
+    Threads.startDaemon("pullwire-log",
+        () -> Threads.repeatUntil(() -> false, "cannot forward the log", () -> {
+          Native.waitForLogLine();
+          writeQueuedLines();
+        }));
   }
 
   /** When this returns, the lines from before the call are written. */
@@ -38,7 +37,12 @@ final class Log {
     try {
       LOGGER.log(Level.WARNING, text, failure);
     } catch (Throwable loggerFailure) {
-      System.err.println(text);
+      try {
+        System.err.println(text);
+      } catch (Throwable printFailure) {
+        // The heap is exhausted.
+        return;
+      }
     }
   }
 }

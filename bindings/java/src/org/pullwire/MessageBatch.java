@@ -13,7 +13,7 @@ public final class MessageBatch extends AbstractList<Message> implements RandomA
   private final List<Message> messages;
   private final Map<Message, Integer> indexes = new IdentityHashMap<>();
   /** Zero once {@code apply} has returned. */
-  private volatile long transaction;
+  private long transaction;
 
   MessageBatch(List<Message> messages, long transaction) {
     this.messages = messages;
@@ -46,13 +46,9 @@ public final class MessageBatch extends AbstractList<Message> implements RandomA
     Native.setReply(transaction, findIndex(message), Objects.requireNonNull(reply, "reply"));
   }
 
-  boolean isActive() {
-    return transaction != 0;
-  }
-
-  void checkActive() {
-    if (!isActive()) {
-      throw new IllegalStateException("the batch and its connection are valid only during apply");
+  private void checkActive() {
+    if (transaction == 0) {
+      throw new IllegalStateException("the batch is valid only during apply");
     }
   }
 

@@ -46,6 +46,7 @@ final class Native {
   static native byte[] takeLogLine();
   static native long createContext(Object callbacks, byte[] keyLogPath, long maxMetricPeers);
   static native void freeContext(long context);
+  static native void forgetEvents(long context);
   static native byte[] copyBytes(long address, long size);
   static native void waitUntilReadable(int descriptor, int timeoutMilliseconds);
   static native long loadCredentials(byte[] certificate, byte[] privateKey, byte[] authority,
@@ -65,11 +66,7 @@ final class Native {
   static native void cancelMessage(long sender, long[] id, long timeout);
   static native void abortUnstoredMessage(long sender, long[] id);
   static native int getSenderDescriptor(long sender);
-  static native long[] pollCompletions(long sender);
-  static native byte[] encodeCompletion(long completion);
-  static native void acknowledgeCompletions(long[] completions);
-  static native void freeCompletion(long completion);
-  static native byte[] pollSenderEvents(long sender);
+  static native byte[] pollSenderEvents(long sender, long context);
   static native void acknowledgeReports(long sender);
   static native void addUplink(long sender, byte[] uplink);
   static native void removeUplink(long sender, byte[] uplink);
@@ -95,13 +92,21 @@ final class Native {
   static native long[] getLastStoredTag(long group);
   static native long getMemberIndex(long group, long key);
 
+  // completion_queue.cpp
+  static native long createCompletionQueue();
+  static native long freeCompletionQueue(long queue);
+  static native long pollCompletions(long queue, long sender);
+  static native long requeueFailedCompletions(long queue);
+  static native byte[] peekCompletions(long queue, int count);
+  static native void finishCompletions(long queue, int count, boolean areHandled);
+
   // receiver.cpp
   static native long openReceiptStore(byte[] directory);
   static native void freeReceiptStore(long store);
   static native long openReceiver(byte[] options, long context, boolean hasAuthorizer);
   static native byte[] getAddress(long receiver, long index);
-  static native long[] receiveBatch(long receiver, long timeout, int maxCount);
-  static native byte[] pollReceiverEvents(long receiver);
+  static native Object receiveBatch(long receiver, long timeout, int maxCount);
+  static native byte[] pollReceiverEvents(long receiver, long context);
   static native void acknowledgeLostReceipts(long receiver, byte[] senderName);
   static native void acknowledgeOutboxBehind(long receiver, byte[] senderName);
   static native void disconnectSender(long receiver, byte[] senderName);

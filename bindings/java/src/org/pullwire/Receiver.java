@@ -51,10 +51,10 @@ public final class Receiver extends ReceivingEndpoint {
     while (!isClosing()) {
       Threads.checkInterrupt();
       long interval = Math.min(deadline.getRemainingNanoseconds(), POLL_INTERVAL.toNanos());
-      long[] messages = handle.call(
+      long[] messages = (long[]) handle.call(
           receiver -> Native.receiveBatch(receiver, interval, Math.min(maxCount, MAX_BATCH_SIZE)));
       if (messages.length > 0 || deadline.hasPassed()) {
-        return new DeliveryBatch(messages);
+        return DeliveryBatch.wrapMessages(messages);
       }
     }
     throw handle.createClosedError();
@@ -73,7 +73,8 @@ public final class Receiver extends ReceivingEndpoint {
   }
 
   private void pollEvents() {
-    events.dispatchEvents(() -> handle.call(Native::pollReceiverEvents));
+    events.pollEvents(context,
+        () -> handle.call(receiver -> Native.pollReceiverEvents(receiver, context)), polled -> {});
   }
 
   /** The options of a receiver. */

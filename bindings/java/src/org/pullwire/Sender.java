@@ -211,35 +211,31 @@ public final class Sender extends Endpoint {
       if (progress.isClosed()) {
         return 0;
       }
-      long[] pointers = handle.call(Native::pollCompletions);
-      completions.dispatchCompletions(pointers);
-      progress.applyEvents(events.dispatchEvents(() -> handle.call(Native::pollSenderEvents)));
-      return pointers.length;
+      callbacks.replaceEndedThread();
+      int completionCount = completions.pollCompletions(handle);
+      events.pollEvents(context,
+          () -> handle.call(sender -> Native.pollSenderEvents(sender, context)),
+          progress::applyEvents);
+      return completionCount;
     }
   }
 
   /** This thread runs no callback, so a handler that blocks does not delay the sends. */
   private void pollUntilClosed(int descriptor) {
     PollPacer pacer = new PollPacer();
-    while (!progress.isClosed()) {
-      try {
-        // If the close frees the descriptor meanwhile, this wait only ends early or late.
-        Native.waitUntilReadable(descriptor, POLL_TIMEOUT_MILLISECONDS);
-        int completionCount = pollOutput();
-        // The syncs of a directory already batch its completions, and `send` waits for this thread.
-        if (!isDurable) {
-          pacer.pauseIfBusy(completionCount);
-        }
-      } catch (Throwable failure) {
-        Log.writeFailure("cannot poll the sender", failure);
+    Threads.repeatUntil(progress::isClosed, "cannot poll the sender", () -> {
+      // If the close frees the descriptor meanwhile, this wait only ends early or late.
+      Native.waitUntilReadable(descriptor, POLL_TIMEOUT_MILLISECONDS);
+      int completionCount = pollOutput();
+      // The syncs of a directory already batch its completions, and `send` waits for this thread.
+      if (!isDurable) {
+        pacer.pauseIfBusy(completionCount);
       }
-    }
+    });
   }
 
   /** The options of a sender. */
   public static final class Builder extends EndpointBuilder<Builder> {
-    private static final int MAX_COMPLETION_BATCH_SIZE = 4096;
-
     private boolean isDurable;
     private Handler<List<Completion>> completionHandler;
     private int maxBatchSize;
@@ -287,7 +283,7 @@ public final class Sender extends Endpoint {
     /** Replaces {@link #onCompletion} for an application that records outcomes in batches. */
     public Builder onCompletions(Handler<List<Completion>> handler) {
       completionHandler = Objects.requireNonNull(handler, "handler");
-      maxBatchSize = MAX_COMPLETION_BATCH_SIZE;
+      maxBatchSize = CompletionDispatcher.MAX_BATCH_SIZE;
       return this;
     }
 

@@ -5,6 +5,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 
 /** The library's Java threads. All are daemons, so none keeps the JVM from exiting. */
 final class Threads {
@@ -12,6 +14,7 @@ final class Threads {
   /** Runs native calls that an interrupt cannot end. */
   static final ExecutorService BACKGROUND =
       Executors.newCachedThreadPool(createFactory("pullwire-call"));
+  private static final long FAILURE_DELAY_NANOSECONDS = 100_000_000;
 
   private Threads() {}
 
@@ -25,6 +28,20 @@ final class Threads {
 
   static void startDaemon(String name, Runnable task) {
     createFactory(name).newThread(task).start();
+  }
+
+  /** Logs each failure of {@code step} and continues, also while the heap is exhausted. */
+  static void repeatUntil(BooleanSupplier isDone, String failureText, Runnable step) {
+    // The first call of a method may allocate.
+    LockSupport.parkNanos(0);
+    while (!isDone.getAsBoolean()) {
+      try {
+        step.run();
+      } catch (Throwable failure) {
+        Log.writeFailure(failureText, failure);
+        LockSupport.parkNanos(FAILURE_DELAY_NANOSECONDS);
+      }
+    }
   }
 
   /** After an interrupt, {@code call} continues in the background. */
