@@ -1,6 +1,7 @@
 #include "postgres_driver_connection.hpp"
 
 #include <algorithm>
+#include <thread>
 
 #include "postgres_driver_text.hpp"
 #include "postgres_values.hpp"
@@ -10,10 +11,21 @@ namespace pullwire::postgres {
 namespace {
 
 constexpr std::string_view kInFailedTransaction = "25P02";
-/// Only a warning shows that a commit's wait for a synchronous replica was cancelled. For a driver
-/// without warnings, a second commit waits again. It needs a write, such as this lock.
-constexpr const char* kWriteIfReplicated = R"(
-  SELECT FROM pullwire_store WHERE current_setting('synchronous_standby_names') <> '' FOR KEY SHARE)";
+constexpr std::chrono::microseconds kMinReplicaPollInterval{500};
+/// Has no row without synchronous replicas. Otherwise it has the WAL position $1 (0 selects the
+/// current one), whether the role sees the replicas' positions, and whether enough have reached it.
+constexpr const char* kCheckReplicas = R"sql(
+  SELECT target, pg_has_role('pg_read_all_stats', 'USAGE')::int::int8,
+         (SELECT count(*) >= coalesce(required_count::int, 1) FROM pg_stat_get_wal_senders()
+          WHERE sync_state IN ('sync', 'quorum')
+            AND CASE current_setting('synchronous_commit') WHEN 'remote_write' THEN write_lsn
+                     ELSE flush_lsn END - '0/0' >= target)::int::int8
+  FROM (SELECT coalesce(nullif($1, 0), (pg_current_wal_flush_lsn() - '0/0')::int8) AS target,
+               substring(current_setting('synchronous_standby_names'),
+                         '^[[:alpha:][:space:]]*([0-9]+)[[:space:]]*[(]') AS required_count
+        WHERE current_setting('synchronous_standby_names') <> ''
+          AND current_setting('max_wal_senders') <> '0'
+        OFFSET 0) AS settings)sql";
 
 bool begins_transaction(const sql::Statement& statement) {
   return statement.text.starts_with("BEGIN");
@@ -70,9 +82,7 @@ Result<std::vector<sql::Row>> DriverConnection::run_statements(
     return statement.text == dialect_.prepare_commit;
   };
   if (rows && driver_.reports_warnings == 0 && std::ranges::any_of(statements, is_prepare_commit)) {
-    std::vector<sql::Statement> confirmation{{dialect_.begin_write}, {kWriteIfReplicated}};
-    sql::append_commit(dialect_, confirmation);
-    if (const Status status = run_scripts(confirmation); !status) {
+    if (const Status status = wait_for_replicas(); !status) {
       rows = Error{ErrorCode::storage, status.error().message};
     }
   }
@@ -121,6 +131,34 @@ Result<std::vector<sql::Row>> DriverConnection::run_in_order(Statements statemen
   }
   const Status status = run_scripts(others);
   return status ? run_query(last) : status.error();
+}
+
+Status DriverConnection::wait_for_replicas() {
+  using Clock = DriverSession::Clock;
+  const Clock::time_point start = Clock::now();
+  for (sql::Value position = std::int64_t{0};;) {
+    const auto rows = run_query({kCheckReplicas, {position}});
+    if (!rows || rows->empty()) {
+      return rows ? Status() : rows.error();
+    }
+    const sql::Row& row = rows->front();
+    if (row.at(1) == sql::make_value(0)) {
+      return make_postgres_error(
+          "the driver reports no warnings, so with synchronous_standby_names its role needs "
+          "pg_read_all_stats to verify that a commit is replicated");
+    }
+    if (row.at(2) == sql::make_value(1)) {
+      return {};
+    }
+    position = row.at(0);
+    const Duration wait_time = Clock::now() - start;
+    if (wait_time > Duration(driver_.statement_timeout)) {
+      return make_postgres_error("a commit is not replicated within statement_timeout");
+    }
+    // The commit has ended and holds no lock, so `handle_wait_` has nothing to do.
+    std::this_thread::sleep_for(
+        std::clamp<Duration>(wait_time / 8, kMinReplicaPollInterval, sql::kMaxWaitInterval));
+  }
 }
 
 Status DriverConnection::roll_back_apply(Statements statements) {

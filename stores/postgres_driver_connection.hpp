@@ -35,6 +35,9 @@ class DriverConnection final : public ServerConnection {
   using TransactionCallback = decltype(pullwire_sql_driver::begin);
 
   Result<std::vector<sql::Row>> run_in_order(Statements statements);
+  /// Returns once the synchronous replicas have all earlier commits. A commit whose own wait was
+  /// cancelled succeeds with only a warning, so a driver without warnings needs this proof.
+  Status wait_for_replicas();
   /// `statements` begin with ROLLBACK, and the driver's transaction is open.
   Status roll_back_apply(Statements statements);
   /// Ends a script after each statement whose success must be known if a later one fails.

@@ -112,14 +112,21 @@ class GatewayCase(CommandCase):
         gateway.kill()
         min(self.directory.glob("outbox/*.segment")).unlink()
         self.open_receiver()
-        self.assertIn("storage_damaged", self.run_gateway(content).read_errors())
+        gateway = self.run_gateway(content)
+        self.assertIn("storage_damaged", gateway.read_errors())
+        self.assertIn(len(self.payloads), range(1, 600))
+        self.assertEqual(gateway.read_output().count(" delivered"), len(self.payloads))
 
     def test_lost_receipts_are_reported(self) -> None:
         self.open_receiver(self.directory / "receipts")
         self.run_gateway(b"1 a\n")
         self.receiver.close(TIMEOUT)
         self.open_receiver(self.directory / "empty")
-        self.start_gateway().wait_for_error("receipts_lost")
+        # The gateway acknowledges no report, so each start gets it.
+        for _ in range(2):
+            gateway = self.start_gateway()
+            gateway.wait_for_error("receipts_lost")
+            self.assertEqual(gateway.wait_for_exit(), 0, gateway.read_errors())
 
     def test_an_unterminated_line_is_left_for_the_next_run(self) -> None:
         self.open_receiver()

@@ -36,6 +36,37 @@ class DriverConsumer : public ConsumerTest<Backend> {
     return this->query_value("SELECT array_agg(tag ORDER BY row_index) FROM ledger");
   }
 
+  /// Sends the tag 1, and returns while the first call of `apply` is blocked.
+  void open_blocking_consumer() {
+    this->open_consumer({.apply = [this](sql::Transaction& transaction, Messages messages) {
+      this->is_blocked_ = ++this->call_count_ == 1;
+      wait_until([this] { return !this->is_blocked_; });
+      return insert_messages(transaction, messages);
+    }});
+    send_message(this->connection_, 1);
+    wait_until([this] { return this->is_blocked_.load(); });
+  }
+
+  void set_standby_names(const std::string& names) {
+    ASSERT_TRUE(this->backend_.execute_sql(
+        ("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'").c_str()));
+    this->query_value("SELECT pg_reload_conf()");
+    wait_until([&] { return this->query_value("SHOW synchronous_standby_names") == names; });
+    // The checkpointer applies the setting, which it does before its next checkpoint.
+    ASSERT_TRUE(this->backend_.execute_sql("CHECKPOINT"));
+  }
+
+  /// Returns a process that streams and syncs the WAL, as a replica with that name does.
+  ChildProcess start_replica(const std::string& name) {
+    const PostgresServer& server = this->backend_.server;
+    const std::filesystem::path directory = server.get_directory() / name;
+    std::filesystem::create_directory(directory);
+    std::filesystem::permissions(directory, std::filesystem::perms::all);
+    return {make_server_command({"pg_receivewal", "--synchronous", "--directory=.", "--dbname",
+                                 server.get_connection_string() + " application_name=" + name}),
+            directory / "output"};
+  }
+
   void TearDown() override {
     driver_.resume_calls();
     this->consumer_.reset();
@@ -124,22 +155,8 @@ TYPED_TEST(DriverConsumer, ASavepointUndoesOnlyTheStatementsOfApply) {
 }
 
 TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirmed) {
-  this->open_consumer({.apply = [this](sql::Transaction& transaction, Messages messages) {
-    this->is_blocked_ = ++this->call_count_ == 1;
-    wait_until([this] { return !this->is_blocked_; });
-    return insert_messages(transaction, messages);
-  }});
-  send_message(this->connection_, 1);
-  wait_until([this] { return this->is_blocked_.load(); });
-  const auto set_standby_names = [&](const std::string& names) {
-    ASSERT_TRUE(this->backend_.execute_sql(
-        ("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'").c_str()));
-    this->query_value("SELECT pg_reload_conf()");
-    wait_until([&] { return this->query_value("SHOW synchronous_standby_names") == names; });
-    // The checkpointer applies the setting, which it does before its next checkpoint.
-    ASSERT_TRUE(this->backend_.execute_sql("CHECKPOINT"));
-  };
-  set_standby_names("absent");
+  this->open_blocking_consumer();
+  this->set_standby_names("absent");
   this->is_blocked_ = false;
   wait_until([&] {
     return this->query_value(R"(
@@ -148,9 +165,53 @@ TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirme
   });
   wait_until([&] { return this->list_tags() == "{1}"; });
   EXPECT_TRUE(this->sender_.poll_completions(500ms).empty());
-  set_standby_names("");
+  this->set_standby_names("");
   expect_delivered(this->sender_, 1);
   EXPECT_EQ(this->list_tags(), "{1}");
+}
+
+TYPED_TEST(DriverConsumer, NoNumberOfCancellationsReplacesAReplica) {
+  const ChildProcess first = this->start_replica("a");
+  this->set_standby_names("a");
+  this->open_blocking_consumer();
+  this->set_standby_names("ANY 2 (a, b)");
+  this->is_blocked_ = false;
+  const auto cancel_waits = [this] {
+    this->query_value(
+        "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+  };
+  wait_until([&] {
+    cancel_waits();
+    return this->list_tags() == "{1}";
+  });
+  for (int index = 0; index < 50; ++index) {
+    cancel_waits();
+    EXPECT_TRUE(this->sender_.poll_completions(10ms).empty());
+  }
+  const ChildProcess second = this->start_replica("b");
+  expect_delivered(this->sender_, 1);
+  EXPECT_EQ(this->list_tags(), "{1}");
+  // The consumer closes after the replicas have ended.
+  this->set_standby_names("");
+}
+
+using DriverWithoutWarnings = DriverConsumer<DatabaseSqlBackend>;
+
+TEST_F(DriverWithoutWarnings, ASynchronousReplicaNeedsThePrivilegeToSeeIt) {
+  ASSERT_TRUE(
+      backend_.execute_sql("CREATE ROLE member LOGIN; GRANT ALL ON SCHEMA public TO member"));
+  driver_.options.connection_string += " user=member";
+  const ChildProcess replica = start_replica("a");
+  set_standby_names("a");
+  const auto open_with_schema = [this] {
+    return driver_.open_consumer({.receiver = {.credentials = issue_credentials("member"),
+                                               .listen = {get_private_address()}},
+                                  .schema = {"CREATE TABLE IF NOT EXISTS own (tag BIGINT)"},
+                                  .apply = insert_messages});
+  };
+  EXPECT_THAT(open_with_schema(), fails_with(ErrorCode::storage, "pg_read_all_stats"));
+  ASSERT_TRUE(backend_.execute_sql("GRANT pg_read_all_stats TO member"));
+  EXPECT_THAT(open_with_schema(), IsOk());
 }
 
 using DriverPool = DriverConsumer<JdbcBackend>;
