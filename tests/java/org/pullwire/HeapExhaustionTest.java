@@ -6,12 +6,12 @@ import java.io.FileDescriptor;
 import java.io.FileInputStream;
 import java.io.FileOutputStream;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 
 /** A JVM whose heap is full while its sender gets outcomes and an event. */
@@ -39,12 +39,16 @@ class HeapExhaustionTest extends EndpointCase {
     FileInputStream input = new FileInputStream(FileDescriptor.in);
     FileOutputStream output = new FileOutputStream(FileDescriptor.out);
     Set<Long> tags = ConcurrentHashMap.newKeySet();
-    BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+    // Adding to it allocates nothing. An event whose handler throws does not come again.
+    Set<EventKind> kinds = Collections.synchronizedSet(EnumSet.noneOf(EventKind.class));
     try (Sender sender = Sender.builder(loadCredentials("gateway")).outboxInMemory()
-        .onCompletion(completion -> tags.add(completion.tag())).onEvent(events::add).open()) {
+        .onCompletion(completion -> tags.add(completion.tag()))
+        .onEvent(event -> kinds.add(event.kind())).open()) {
       Connection connection = connect(sender);
       connection.deliver(PAYLOAD, SendOptions.ofTag(1)).get();
-      takeEvent(events, EventKind.CONNECTED);
+      waitUntil(() -> kinds.contains(EventKind.CONNECTED));
+      // A class whose initialization has failed stays unusable.
+      assertFails(ErrorCode.INVALID_ARGUMENT, () -> sender.connect(""));
       List<CompletableFuture<Completion>> futures = new ArrayList<>();
       for (int tag = 2; tag <= MESSAGE_COUNT; tag++) {
         futures.add(connection.deliver(PAYLOAD, SendOptions.ofTag(tag)));
@@ -56,10 +60,9 @@ class HeapExhaustionTest extends EndpointCase {
       input.read();
       allocations = null;
 
+      waitUntil(() -> tags.size() == MESSAGE_COUNT && kinds.contains(EventKind.DISCONNECTED));
       sender.flush(TIMEOUT);
-      assertEquals(MESSAGE_COUNT, tags.size());
       futures.forEach(future -> assertEquals(Outcome.DELIVERED, future.getNow(null).outcome()));
-      takeEvent(events, EventKind.DISCONNECTED);
     }
   }
 

@@ -79,8 +79,11 @@ final class CallbackThread {
     String failureText = "a task of the callback thread has failed";
     return () -> {
       try {
-        adoptCurrentThread();
-        task.run();
+        try {
+          adoptCurrentThread();
+        } finally {
+          task.run();
+        }
       } catch (Throwable failure) {
         Log.writeFailure(failureText, failure);
       }

@@ -71,8 +71,11 @@ final class EventDispatcher {
 
   private void callHandler(Event event) {
     synchronized (this) {
-      queuedWritableEvents.remove(event);
-      unhandledReports.remove(event);
+      if (event.kind().isReport()) {
+        unhandledReports.remove(event);
+      } else if (event.kind() == EventKind.WRITABLE) {
+        queuedWritableEvents.remove(event);
+      }
     }
     try {
       handler.handle(event);

@@ -67,7 +67,7 @@ public final class JdbcConsumer extends ReceivingEndpoint {
       return this;
     }
 
-    /** Limits each statement and each call of {@code apply}. The default is 10 seconds. */
+    /** Limits each statement, and interrupts a longer {@code apply}. The default is 10 seconds. */
     public Builder statementTimeout(Duration timeout) {
       driverOptions.put("statement_timeout", Deadline.toNanoseconds(timeout));
       return this;
