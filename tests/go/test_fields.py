@@ -35,16 +35,17 @@ def list_fields(body: str) -> list[str]:
 
 
 def find_missing_names(headers: str, module: str) -> list[str]:
-    """A field must be used in a function that names its struct."""
+    """A field must be used in a function that names its struct, or calls the getter for it."""
     functions = module.split("\n}\n")
     missing_names = []
     definitions = re.findall(r"typedef (struct|enum) (\w+) \{(.*?)} \2;", headers, re.DOTALL)
     for kind, type_name, body in definitions:
+        pattern = rf"{type_name}\b|_get_{type_name.removeprefix('pullwire_')}\("
         if kind == "enum":
             constants = re.findall(r"\bPULLWIRE_\w+", body)
             unused = [name for name in constants if not re.search(rf"{name}\b", module)]
             missing_names += [type_name] if unused == constants else unused
-        elif code := "".join(text for text in functions if re.search(rf"{type_name}\b", text)):
+        elif code := "".join(text for text in functions if re.search(pattern, text)):
             missing_names += [
                 f"{type_name}.{field}"
                 for field in list_fields(body)
