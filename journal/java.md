@@ -51,6 +51,19 @@ shutdown hook, whose `close` waits for the callback. The library has no hook of 
 
 `close` first writes the queued log lines. Without that, a program with no event handler could exit before its only report of `storage_damaged` was printed.
 
+## An exhausted heap
+
+Java first took the native completions as a `long[]`. With a full heap, a test lost 2 of 500 outcomes, and the polling thread died while it logged the error, because loading a string literal
+allocates. Retrying the hand-over in Java was rejected: an executor can throw after it has queued a task, so a retry could free a completion twice. The completions now stay in a native queue,
+of which Java decodes copies, and each task names the position up to which it works. Every step can therefore be repeated. Events stay in the native context until they are queued.
+
+A send allocates its `MessageId` after the library has accepted the message, so its `OutOfMemoryError` leaves that in doubt. The outcome still comes.
+
+## Statements end with `apply`
+
+Only the connection was guarded at first. A thread that still used a statement after `apply` had thrown wrote 376 rows in 20 s, in auto-commit mode or in the next batch. Closing the
+statements alone leaves a race with a call that has passed the driver's check. So each is a proxy, and the end of `apply` waits for their running calls.
+
 ## Metrics
 
 The series were built inside the prometheus-cpp collector. They moved into the library, with a text formatter that a test compares with prometheus-cpp's, so that Java and Go

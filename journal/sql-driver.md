@@ -21,8 +21,13 @@ is about 2,500 lines, and must not be written again in each language.
 result of `commit`, such an exception would confirm a batch.
 
 **Warnings.** If `pg_cancel_backend` ends a commit's wait for its synchronous replica, the commit succeeds with a warning.
-`database/sql` passes on no warnings, and the server keeps no other trace. A second commit that waits again survives one
-cancellation, but not one of both commits. It costs one round trip without a replica, and a second wait with one.
+`database/sql` passes on no warnings, and the server keeps no other trace. So the driver's commit proves nothing about the replica.
+
+| Option | Result |
+| --- | --- |
+| A second commit that waits again | Built first. It survives one cancellation. A loop that cancels every such wait got a false `delivered` within 0.5 s. |
+| Installing the drivers' notice handlers | Not built. Both are private fields of a connection that the application's pool has already opened. |
+| Comparing the positions of `pg_stat_get_wal_senders` with the flush position after the commit | Chosen. It is a proof, and one query without a replica. With one, the role needs `pg_read_all_stats`, and fails with that advice otherwise. |
 
 **`apply` has a timeout.** libpq connections have TCP timeouts of 3 s. A driver's socket is out of reach, and a worker would wait
 for a host without power for 15 minutes. `statement_timeout` therefore limits each call of `apply`. A batch that is too slow is halved.
