@@ -41,6 +41,21 @@ class SendGroupTest(TransferCase):
         payloads = database.execute("SELECT payload FROM ledger ORDER BY payload").fetchall()
         self.assertEqual(payloads, [(b"first",), (b"second",)])
 
+    def test_run_stops_only_if_every_member_is_refused(self) -> None:
+        program = BIN_DIRECTORY / "sqlite_aggregator"
+        member = self.start_program(program, *self.list_pem_files("agg"), "127.0.0.1:0", "a.db")
+        address = member.wait_for_output(member.read_output).strip()
+        # The receiver at this address has another name.
+        listed = ["agg2", f"--address={address}"]
+        self.run_command("group", "add", *listed, "--database=sqlite:a.db", "--group=ledger")
+        options = ["--credentials=pki/gw1", f"--to={address}", "--group=ledger", "--outbox=out"]
+        for name, seed, status in (("first", "agg", 0), ("second", "agg", 0), ("third", "agg3", 1)):
+            source = self.write_file(name, name.encode())
+            result = self.run_command(
+                "send", *options, f"--receiver-name={seed}", "--raw", source, status=status
+            )
+        self.assertIn("error: wrong name", result.stderr)
+
     def test_group_without_an_outbox_is_a_usage_error(self) -> None:
         source = self.write_file("a", b"a")
         result = self.run_command("send", "--group=ledger", "--to=agg:7400", source, status=2)
