@@ -15,7 +15,14 @@ The target was at most 100 ms more than on an idle connection, plus the batch th
 Opening on demand has one hard case: an outbox that was restored or wiped does not know that it had a lane, and would miss its `outbox_behind`. A group's first attach already lists its connections.
 A plain connection's first attach now reads two more ranges of at most one row, and names the lane if the store has it. The base connection then waits for the lane's reply, as a group's connections do, so a resubmission is flagged in either class.
 
-One case is left. A sender that is reverted with its memory to a time before its first urgent message reports that class only when it next sends such a message, or at its next start. Listing the lane in every attach would close that, at the cost of a query in every takeover.
+A sender that was reverted with its memory makes no first attach. At first it therefore got no report for a lane that its snapshot lacked, and a resubmission with normal priority was not flagged.
+Each later attach now reads the lane's connection row in the query that loads its other rows, and names the lane if that row exists.
+
+The same check found that the connections of a group, and the two of a plain connection, shared their tag ceiling only until each had had its first reply. After a revert, a resubmission on another
+lane was not flagged, with or without priorities. They now share it after every reply. `ResubmissionRevertTest` has the four cases.
+
+Holding all connections at every later attach was not built. It would delay each failover by the slowest attach, and would still leave a case: a session that has no packet of the discarded run
+continues without an attach, before another member can tell the sender of the revert.
 
 ## The outbox's writes
 

@@ -200,6 +200,23 @@ TEST_F(PriorityTest, EmptyOutboxLearnsOfUrgentMessagesAndFlagsThemInTheOtherClas
   EXPECT_EQ(wait_for_event(receiver, EventKind::outbox_behind).priority, Priority::high);
 }
 
+TEST_F(PriorityTest, EmptyOutboxOfAGroupLearnsOfTheLaneOfAFormerPlainConnection) {
+  Receiver receiver = open_durable_receiver();
+  {
+    Sender sender = open_sender({.outbox = make_outbox()});
+    Connection connection = connect_sender(sender, receiver.get_addresses());
+    send_urgent(connection, 7);
+    receive_message(receiver).consume();
+    expect_delivered(sender, 1);
+  }
+  Sender sender = open_sender({.outbox = make_outbox("empty")});
+  Group group = unwrap_result(sender.connect_group(
+      {.name = "group", .members = {{kReceiverName, receiver.get_addresses()}}}));
+  unwrap_result(group.send(make_payload(7, 10), {.tag = 7}));
+  EXPECT_TRUE(receive_message(receiver).redelivered());
+  EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).priority, Priority::high);
+}
+
 TEST_F(PriorityTest, TagOfAnEarlierStartIsFlaggedInTheOtherClass) {
   Receiver receiver = open_durable_receiver();
   for (const Priority priority : {Priority::normal, Priority::high}) {

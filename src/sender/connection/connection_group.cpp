@@ -1,6 +1,7 @@
 #include "sender/connection/connection_group.hpp"
 
 #include "crypto/peer_name.hpp"
+#include "wire/priority.hpp"
 
 namespace pullwire {
 namespace {
@@ -93,7 +94,12 @@ std::vector<std::string> ConnectionGroup::take_stored_names() {
   }
   // Each name can become a connection, so a receiver must not be able to supply any text.
   std::erase_if(names, [prefix = config_.name + '/'](std::string_view name) {
-    return !validate_peer_name(name.substr(name.starts_with(prefix) ? prefix.size() : 0));
+    if (name.starts_with(prefix)) {
+      name.remove_prefix(prefix.size());
+    } else if (get_connection_priority(name) == Priority::high) {
+      name.remove_suffix(kUrgentLaneSuffix.size());
+    }
+    return !validate_peer_name(name);
   });
   return names;
 }
@@ -146,7 +152,11 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now, bool is_full_poll) {
   remove_finished_routes();
-  return std::min(tag_ceiling_group_.update_state(now), check_waits(now, is_full_poll));
+  const Instant hold_deadline = tag_ceiling_group_.update_state(now);
+  if (is_full_poll) {
+    tag_ceiling_group_.share_ceiling(now);
+  }
+  return std::min(hold_deadline, check_waits(now, is_full_poll));
 }
 
 Instant ConnectionGroup::check_waits(Instant now, bool is_full_poll) {

@@ -26,6 +26,17 @@ void TagCeilingGroup::remove_connection(const SenderConnection& connection) {
   }
 }
 
+std::optional<std::uint64_t> TagCeilingGroup::find_ceiling() const {
+  std::optional<std::uint64_t> ceiling = missing_tag_;
+  for (SenderConnection* connection : possible_connections_) {
+    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
+  }
+  for (SenderConnection* connection : connections_) {
+    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
+  }
+  return ceiling;
+}
+
 Instant TagCeilingGroup::update_state(Instant now) {
   const std::size_t connection_count = connections_.size() + possible_connections_.size();
   if (!connections_.front()->get_history().flags_resubmissions() ||
@@ -33,14 +44,11 @@ Instant TagCeilingGroup::update_state(Instant now) {
     return kNever;
   }
   std::size_t reply_count = 0;
-  std::optional<std::uint64_t> ceiling = missing_tag_;
   for (SenderConnection* connection : possible_connections_) {
     reply_count += connection->get_history().has_attached() ? 1 : 0;
-    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
   }
   for (SenderConnection* connection : connections_) {
     reply_count += connection->get_history().has_reply() ? 1 : 0;
-    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
   }
   const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
   const bool is_complete = reply_count == connection_count;
@@ -51,6 +59,7 @@ Instant TagCeilingGroup::update_state(Instant now) {
     return is_holding_ ? hold_deadline_ : kNever;
   }
   is_holding_ = false;
+  const std::optional<std::uint64_t> ceiling = find_ceiling();
   for (SenderConnection* connection : connections_) {
     connection->get_history().raise_tag_ceiling(now, ceiling);
     if (!is_complete && connection->get_history().has_reply()) {
@@ -59,6 +68,19 @@ Instant TagCeilingGroup::update_state(Instant now) {
     connection->set_held(false);
   }
   return now;
+}
+
+void TagCeilingGroup::share_ceiling(Instant now) {
+  // Until then `update_state` shares it, and may have flagged all tags.
+  if (reply_count_ != connections_.size() + possible_connections_.size()) {
+    return;
+  }
+  const std::optional<std::uint64_t> ceiling = find_ceiling();
+  for (SenderConnection* connection : connections_) {
+    if (connection->get_history().get_tag_ceiling() < ceiling) {
+      connection->get_history().raise_tag_ceiling(now, ceiling);
+    }
+  }
 }
 
 }  // namespace pullwire

@@ -25,8 +25,13 @@ class TagCeilingGroup {
   /// Call it after the connections' `update_state`. Returns when it should next be called, which
   /// is `now` if they must be updated again.
   Instant update_state(Instant now);
+  /// Call it after `update_state` whenever a reply may have arrived. A later attach raises the
+  /// ceiling of its connection if the sender's memory was reverted.
+  void share_ceiling(Instant now);
 
  private:
+  std::optional<std::uint64_t> find_ceiling() const;
+
   std::vector<SenderConnection*> connections_;
   std::vector<SenderConnection*> possible_connections_;
   std::optional<std::uint64_t> missing_tag_;

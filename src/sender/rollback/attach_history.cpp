@@ -424,7 +424,8 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
       add_verdict(range.sequences, Verdict::forgotten);
     }
   }
-  if (!std::exchange(has_reply_, true)) {
+  has_reply_ = true;
+  if (!reply.group_connections.empty()) {
     group_connections_ = reply.group_connections;
   }
   if (!request_.outbox_name.starts_with(kUnnamedOutboxPrefix) &&

@@ -97,7 +97,7 @@ class AttachHistory {
   static std::optional<std::uint64_t> read_missing_tag(std::span<const std::byte> attach_state) {
     return decode_state(attach_state).missing_tag;
   }
-  /// Returns, once, the `AttachReply::group_connections` of the latest first reply.
+  /// Returns, once, the `AttachReply::group_connections` of the latest reply that had any.
   std::vector<std::string> take_group_connections() {
     return std::exchange(group_connections_, {});
   }

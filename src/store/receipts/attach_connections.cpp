@@ -48,6 +48,8 @@ struct AttachRows {
   CachedRow* horizon;
   /// At the start of a named outbox in memory, the rows of all its connections.
   std::vector<CachedRow*> outbox_connections;
+  /// The connection row of `make_urgent_lane_key`, or null. It is read without a lock.
+  CachedRow* urgent_lane = nullptr;
   GroupConnections group;
   bool has_damaged_index = false;
   std::vector<CachedStream> listed_streams;
@@ -929,6 +931,9 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.tags = std::get<TagRow>(rows.tags->content);
   }
   result.group_connections = rows.group.names;
+  if (rows.urgent_lane != nullptr && rows.urgent_lane->version != 0) {
+    result.group_connections = {make_urgent_lane_key(operation).value().connection_name};
+  }
   result.has_damaged_stream = has_damaged_unlisted_stream(rows);
   if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
     result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
@@ -969,6 +974,9 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           for (const PendingMove& pending : operation.request.moves) {
             const StreamId& id = pending.move.stream_id;
             rows.back().former_streams.push_back({id, &cache.request_row(make_stream_key(id))});
+          }
+          if (const std::optional<ConnectionKey> lane = make_urgent_lane_key(operation)) {
+            rows.back().urgent_lane = &cache.request_row(make_row_key(RowKind::connection, *lane));
           }
           if (operation.request.has_increasing_tags) {
             rows.back().tags = &(cache.*request_row)(make_tag_key(key));

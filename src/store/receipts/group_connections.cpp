@@ -16,15 +16,21 @@ struct GroupRow {
   std::uint64_t creation_index = 0;
 };
 
-std::vector<GroupRow> decode_group_rows(const std::string& group_name,
+std::vector<GroupRow> decode_group_rows(const AttachOperation& operation,
                                         std::span<const StoredRow> rows) {
+  const std::string& group_name = operation.request.group_name;
+  // A plain connection that becomes a member leaves its urgent lane to the group.
+  const std::string lane_name = make_urgent_lane_name(operation.key.connection_name);
   std::vector<GroupRow> group_rows;
   for (const StoredRow& stored : rows) {
     const RowContent content = decode_row(stored.key, stored).value_or(RowContent());
-    if (const auto* row = std::get_if<ConnectionRow>(&content);
-        row != nullptr && row->group_name.value_or(group_name) == group_name) {
-      group_rows.push_back(
-          {decode_connection_key(stored.key), row->group_name.has_value(), row->creation_index});
+    const auto* row = std::get_if<ConnectionRow>(&content);
+    if (row == nullptr) {
+      continue;
+    }
+    ConnectionKey key = decode_connection_key(stored.key);
+    if (row->group_name.value_or(group_name) == group_name || key.connection_name == lane_name) {
+      group_rows.push_back({std::move(key), row->group_name == group_name, row->creation_index});
     }
   }
   return group_rows;
@@ -71,7 +77,7 @@ GroupConnections find_group_connections(const AttachOperation& operation,
                                         const ConnectionRow* stored,
                                         std::span<const StoredRow> rows) {
   const AttachRequest& request = operation.request;
-  const std::vector<GroupRow> group_rows = decode_group_rows(request.group_name, rows);
+  const std::vector<GroupRow> group_rows = decode_group_rows(operation, rows);
   const std::set<std::string> related_outboxes = list_related_outboxes(operation, group_rows);
   GroupConnections result{
       .creation_index = 1,
@@ -108,6 +114,18 @@ std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation) 
   key.connection_name = make_urgent_lane_name(key.connection_name);
   // A purge of its streams leaves its tags.
   return {make_prefix_range(make_index_prefix(key), 1), make_prefix_range(make_tag_key(key), 1)};
+}
+
+std::optional<ConnectionKey> make_urgent_lane_key(const AttachOperation& operation) {
+  const AttachRequest& request = operation.request;
+  ConnectionKey key = operation.key;
+  if (request.is_first_attach || request.is_diagnostic ||
+      get_connection_priority(key.connection_name) == Priority::high) {
+    return std::nullopt;
+  }
+  key.connection_name =
+      make_urgent_lane_name(request.group_name.empty() ? key.connection_name : request.group_name);
+  return key;
 }
 
 bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored) {

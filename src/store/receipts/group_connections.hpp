@@ -30,6 +30,10 @@ GroupConnections find_group_connections(const AttachOperation& operation,
 /// store knows its urgent lane. A restored or empty outbox may not.
 std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation);
 
+/// For any later attach, returns the key of the urgent lane of its connection or group. A sender
+/// whose memory was reverted may not know that it has opened that lane.
+std::optional<ConnectionKey> make_urgent_lane_key(const AttachOperation& operation);
+
 /// Returns `ConnectionRow::has_reported_behind` after the attach of `request`.
 bool has_reported_behind(const AttachRequest& request, const ConnectionRow* stored);
 
