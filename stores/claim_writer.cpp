@@ -114,7 +114,9 @@ class LogClaimWriter final : public ClaimWriter {
     Status status = folder_.set_current_log(log_id);
     if (status) {
       writer_.emplace(log_id);
-      fold_time_ = Clock::now() + kFoldInterval;
+      // Workers that start together would otherwise take the CPUs for their folds together.
+      const Duration phase = kFoldInterval * log_id.bytes.front() / 256;
+      fold_time_ = Clock::now() + kFoldInterval + phase;
     }
     return status;
   }
