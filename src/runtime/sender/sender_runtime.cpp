@@ -282,8 +282,8 @@ void SenderRuntime::publish_event(Event event) {
       !std::exchange(connection->expects_writable, false)) {
     return;
   }
-  // An outbox in memory is behind after every restart.
-  if (is_durable_ || event.kind != EventKind::outbox_behind) {
+  // Each commit has a `stored` event, and an outbox in memory is behind after every restart.
+  if (event.kind != (is_durable_ ? EventKind::stored : EventKind::outbox_behind)) {
     logger_.write_event(event);
   }
   events_.push_event(std::move(event));
