@@ -10,6 +10,8 @@ namespace pullwire {
 
 /// A backlog lasts while each read leaves datagrams for the next one. Its wait is bounded by the
 /// CPU time that the thread has spent on it, so time in which the thread did not run is no load.
+/// Nor is the time by which the wait has fallen from its peak, since the thread is then catching
+/// up.
 class SocketBacklog {
  public:
   void add_cpu_time(Duration duration) { cpu_time_ += duration; }
@@ -21,10 +23,12 @@ class SocketBacklog {
       previous_read_time_ = std::exchange(read_time_, now);
     }
     if (arrival_time >= previous_read_time_) {
-      cpu_time_ = {};
+      cpu_time_ = peak_wait_ = {};
       return {};
     }
-    return std::min({previous_read_time_ - arrival_time, cpu_time_, kMaxWait});
+    const Duration wait = previous_read_time_ - arrival_time;
+    peak_wait_ = std::max(peak_wait_, wait);
+    return std::clamp(cpu_time_ - (peak_wait_ - wait), Duration(), std::min(wait, kMaxWait));
   }
 
  private:
@@ -33,8 +37,9 @@ class SocketBacklog {
   /// The times of the two latest batches of datagrams.
   Instant read_time_;
   Instant previous_read_time_;
-  /// Since the last datagram that no earlier read had left in the socket.
+  /// Both are since the last datagram that no earlier read had left in the socket.
   Duration cpu_time_{};
+  Duration peak_wait_{};
 };
 
 }  // namespace pullwire
