@@ -1,6 +1,6 @@
 # Completion credit
 
-Commit `21ec133` has this design, and the next commit removes it; the last section says why. Figures are simulated. Latencies are p50 / p99 in ms of `peak` with four I/O threads, seconds 3 to 7, seed 1, one run each.
+Figures are simulated. Latencies are p50 / p99 in ms of `peak` with four I/O threads, seconds 3 to 7, seed 1, one run each.
 
 ## Problem
 
@@ -58,10 +58,7 @@ The remaining drops are in bursts of 10 and 13 KiB, as most were before. `incast
 - **Classes among few senders** let them bypass their weights: 2.5 to 1 instead of 3 to 1.
 - **Counting only senders that have a class as forfeiting** never gave most of them a first class: p50 23.9.
 
-## Why it was removed
-
-`OverloadTest.SchedulingDelayIsNoOverload` fails with it: the rate falls to 87% of the link's. There 60 senders send together every 10 ms, so the likely cause is that the link controller takes the queue of their completion credit for congestion.
-That was not traced. The fault simulator has not run with it.
+## Not done
 
 Nothing was measured on real sockets, with bursts from subsets, or with a burst that is sent message by message. A sender can raise its rank by sending many messages.
 Early credit that just meets a deadline gained 2.6 ms of p99 in an earlier prototype, and was not built.

@@ -10,6 +10,10 @@ namespace {
 /// The part of the link that ordinary traffic is assumed to take, in equal parts per sender. A
 /// lower value shortens the tail and risks drops in a burst; see journal/early-rate.md.
 constexpr double kOrdinaryLoad = 0.7;
+/// The same for completion credit, whose messages arrive before any ordinary traffic has stopped.
+constexpr double kCompletionLoad = 0.8;
+/// About what a sender's pacer transmits at once.
+constexpr Duration kPacingBurstTime = 1ms;
 
 /// Returns the largest value up to `high`, within 2%, that `is_allowed` accepts, or 0.
 template <typename Predicate>
@@ -69,6 +73,76 @@ double BurstModel::find_early_rate(double max_rate, double standing_share,
   return find_largest(max_rate, [&](double rate) {
     return get_peak_queue(standing_share, rate) <= max_queue_bytes;
   });
+}
+
+SizedBurstModel::SizedBurstModel(const DelayProfile& profile, double link_rate,
+                                 double message_bytes)
+    : profile_(&profile),
+      link_rate_(link_rate),
+      message_bytes_(message_bytes),
+      bin_length_((profile.distant_round_trip_time * 3 / 2 + profile.withdrawal_time) /
+                      static_cast<int>(kBinCount) +
+                  1ns) {}
+
+std::size_t SizedBurstModel::get_end_index(Duration round_trip_time) const {
+  return std::min<std::size_t>(kBinCount,
+                               (round_trip_time + profile_->withdrawal_time) / bin_length_);
+}
+
+std::size_t SizedBurstModel::get_start_index(Duration round_trip_time) const {
+  return std::min<std::size_t>(kBinCount, round_trip_time / 2 / bin_length_);
+}
+
+bool SizedBurstModel::covers_sender(Duration round_trip_time) const {
+  return get_end_index(round_trip_time) < kBinCount;
+}
+
+void SizedBurstModel::add_arrivals(Duration round_trip_time, double rate, Duration burst_time,
+                                   double sign) {
+  const std::size_t start_index = get_start_index(round_trip_time);
+  const double first_bytes = std::min(message_bytes_, rate * to_seconds(burst_time));
+  const double bin_bytes = rate * to_seconds(bin_length_);
+  const double bin_count =
+      std::min(static_cast<double>(get_end_index(round_trip_time) - start_index),
+               (message_bytes_ - first_bytes) / (bin_bytes + 1));
+  const auto whole_count = static_cast<std::size_t>(bin_count);
+  const double last_bytes = (bin_count - static_cast<double>(whole_count)) * bin_bytes;
+  arrival_steps_[start_index] += sign * (first_bytes + bin_bytes);
+  arrival_steps_[start_index + 1] -= sign * first_bytes;
+  arrival_steps_[start_index + whole_count] -= sign * (bin_bytes - last_bytes);
+  arrival_steps_[start_index + whole_count + 1] -= sign * last_bytes;
+}
+
+void SizedBurstModel::add_sender(Duration round_trip_time, double standing_bytes) {
+  const std::size_t start_index = get_start_index(round_trip_time);
+  arrival_steps_[start_index] += standing_bytes;
+  arrival_steps_[start_index + 1] -= standing_bytes;
+  add_arrivals(round_trip_time, profile_->get_early_rate(round_trip_time), kEarlyBucketTime, 1);
+  ++end_counts_[get_end_index(round_trip_time)];
+  ++sender_count_;
+}
+
+void SizedBurstModel::add_completion(Duration round_trip_time, double path_rate) {
+  add_arrivals(round_trip_time, profile_->get_early_rate(round_trip_time), kEarlyBucketTime, -1);
+  add_arrivals(round_trip_time, path_rate, kPacingBurstTime, 1);
+}
+
+SizedBurstModel::Queues SizedBurstModel::compute_queues() const {
+  const double link_bytes = link_rate_ * to_seconds(bin_length_);
+  double ordinary_count = sender_count_;
+  double burst_bytes = 0;
+  double queue_bytes = 0;
+  Queues queues{};
+  for (std::size_t index = 0; index < kBinCount; ++index) {
+    burst_bytes += arrival_steps_[index];
+    // The burst's bytes may all arrive at the start of their bin.
+    queues[index] = queue_bytes + burst_bytes;
+    queue_bytes =
+        std::max(0.0, queue_bytes + burst_bytes +
+                          link_bytes * (kCompletionLoad * ordinary_count / sender_count_ - 1));
+    ordinary_count -= end_counts_[index];
+  }
+  return queues;
 }
 
 }  // namespace pullwire

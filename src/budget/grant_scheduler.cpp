@@ -29,7 +29,9 @@ Duration get_grant_interval(const Demand& demand) {
 
 /// Returns the part of a grant of `bytes` that was not spent ahead of it, and needs link time.
 double get_unspent_bytes(const Account& account, std::uint64_t bytes) {
-  return static_cast<double>(bytes - std::min(bytes, account.get_overdraft()));
+  // Completion credit that a grant repays is spent again, like standing credit.
+  const bool is_spent_again = account.demand.offer.completion_classes != 0;
+  return static_cast<double>(bytes - std::min(bytes, is_spent_again ? 0 : account.get_overdraft()));
 }
 
 }  // namespace
@@ -167,7 +169,8 @@ void GrantScheduler::grant_excess_overdraft(Instant now, AccountIndex index) {
   const double rate = std::min(get_equal_share(), get_max_rate(demand));
   // The current offer stays owed, so that this grant lets the sender transmit nothing.
   const std::uint64_t max_overdraft =
-      demand.offer.credit + static_cast<std::uint64_t>(rate * to_seconds(kMaxRepaymentTime));
+      demand.offer.get_max_overdraft() +
+      static_cast<std::uint64_t>(rate * to_seconds(kMaxRepaymentTime));
   const std::uint64_t spent = std::min(demand.spent, demand.max_spent);
   if (spent > account.reserved_limit + max_overdraft) {
     account.reserved_limit = spent - max_overdraft;
@@ -322,10 +325,16 @@ double GrantScheduler::reserve_burst(Instant start, std::uint64_t message_size) 
           std::min(static_cast<double>(account.standing_credit), rate * to_seconds(kMaxBatchTime));
       calendar_.force_reserve({arrival_time, from_seconds(bytes / rate), bytes},
                               limits_.buffer_bytes);
-      const Duration early_time = std::min(demand.offer.delay, kMaxBatchTime);
-      const double early_bytes = std::clamp(
-          static_cast<double>(message_size) - bytes, 0.0,
-          static_cast<double>(demand.offer.early_rate) * to_seconds(early_time + kEarlyBucketTime));
+      const double excess_bytes = std::max(0.0, static_cast<double>(message_size) - bytes);
+      const bool is_completed =
+          has_completion_class(demand.offer.completion_classes,
+                               find_completion_class(static_cast<std::uint64_t>(excess_bytes)));
+      Duration early_time = std::min(demand.offer.delay, kMaxBatchTime);
+      const double early_rate = is_completed ? rate : static_cast<double>(demand.offer.early_rate);
+      const double early_bytes =
+          std::min(excess_bytes, early_rate * to_seconds(early_time + kEarlyBucketTime));
+      early_time =
+          is_completed ? std::min(early_time, from_seconds(early_bytes / rate)) : early_time;
       calendar_.force_reserve({arrival_time, early_time, early_bytes}, limits_.buffer_bytes);
       total_bytes += bytes + early_bytes;
     }

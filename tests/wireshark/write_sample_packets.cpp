@@ -117,6 +117,7 @@ void print_receiver_frames(PacketPrinter& printer) {
                                   .conditional_credit = 5,
                                   .conditional_delay = microseconds(6),
                                   .early_rate = 77,
+                                  .completion_classes = 78,
                                   .latency_target = microseconds(10),
                                   .output_delay = microseconds(11),
                                   .is_congested = true,

@@ -205,6 +205,7 @@ bool SessionCredit::apply_grant(Instant now, const Grant& grant) {
   standing_credit_ = grant.standing_credit;
   is_congested_ = grant.is_congested;
   pacing_rate_ = grant.pacing_rate;
+  completion_classes_ = grant.completion_classes;
   pacing_end_time_ = grant.pacing_end_time;
   return is_awaited;
 }
@@ -246,13 +247,14 @@ ConditionalOffer SessionCredit::make_offer() const {
   if (!has_offer() && (!has_status_ || get_target() > ledger_.get_limit())) {
     return {};
   }
-  return state.delay_profile.make_offer(get_round_trip_time(), rate_, recent_bytes_.get_sum());
+  return state.delay_profile.make_offer(get_round_trip_time(), rate_, recent_bytes_.get_sum(),
+                                        completion_classes_);
 }
 
 void SessionCredit::fill_window(Instant now, WindowFrame& window) {
   offer_ = make_offer();
-  ledger_.allow_overdraft(offer_.credit);
-  max_spent_ = std::max(max_spent_, ledger_.get_limit() + offer_.credit);
+  ledger_.allow_overdraft(offer_.get_max_overdraft());
+  max_spent_ = std::max(max_spent_, ledger_.get_limit() + offer_.get_max_overdraft());
   window.credit_limit = ledger_.get_limit();
   window.standing_credit = standing_credit_;
   window.is_congested = is_congested_;
@@ -260,6 +262,7 @@ void SessionCredit::fill_window(Instant now, WindowFrame& window) {
   window.conditional_delay = offer_.delay;
   window.unscheduled_limit = unscheduled_.make_offer(get_unscheduled_cap());
   window.early_rate = offer_.early_rate;
+  window.completion_classes = offer_.completion_classes;
   window.max_rate = static_cast<std::uint64_t>(
       std::max(context_.budget_state.min_pacing_rate,
                now < pacing_end_time_ || backlog_ > kMaxDeferredGrant ? pacing_rate_ : 0));

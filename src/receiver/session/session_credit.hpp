@@ -18,10 +18,10 @@ class SessionCredit {
 
   std::uint64_t get_limit() const { return ledger_.get_limit(); }
   /// Returns whether the sender was last told that it may send anything without a grant.
-  bool has_offer() const { return offer_.credit != 0 || unscheduled_.has_offer(); }
+  bool has_offer() const { return !offer_.empty() || unscheduled_.has_offer(); }
   /// Returns whether the next window would make the sender an offer that it lacks.
   bool has_new_offer() const {
-    return !has_offer() && make_offer().credit + get_unscheduled_cap() != 0;
+    return !has_offer() && (!make_offer().empty() || get_unscheduled_cap() != 0);
   }
 
   /// Returns whether the sender waits for credit that the link, and not its own rate, limits.
@@ -94,6 +94,7 @@ class SessionCredit {
   bool is_congested_ = false;
   double pacing_rate_ = 0;
   Instant pacing_end_time_;
+  CompletionClasses completion_classes_ = 0;
   ConditionalOffer offer_;
   /// See Demand::max_spent.
   std::uint64_t max_spent_ = 0;

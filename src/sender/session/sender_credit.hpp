@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/ring_buffer.hpp"
+#include "wire/completion_classes.hpp"
 #include "wire/frames.hpp"
 
 namespace pullwire {
@@ -37,6 +38,9 @@ class SenderCredit {
   };
 
   std::uint64_t get_spending_limit() const;
+  /// Lets the backlog be sent at once if its class was offered, and returns whether it was.
+  bool use_completion_credit(Instant now);
+  void forfeit_credit(std::uint64_t bytes);
   /// Returns 0 if the backlog needs no early credit, or may have none.
   std::uint64_t get_early_step() const;
   Instant get_early_step_time() const;
@@ -63,6 +67,14 @@ class SenderCredit {
   /// bucket that was empty at `early_time_`.
   std::uint64_t early_limit_ = 0;
   Instant early_time_;
+
+  CompletionClasses completion_classes_ = 0;
+  /// When credit in the newest window would expire.
+  Instant window_expiry_;
+  /// How far completion credit may be spent.
+  std::uint64_t completion_limit_ = 0;
+  /// `demand_` at each use of completion credit that no grant has repaid.
+  RingBuffer<std::uint64_t> completion_demands_;
 
   /// The receiver waits to hear that the former standing credit is no longer held.
   bool was_standing_reduced_ = false;
