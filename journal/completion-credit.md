@@ -1,6 +1,6 @@
 # Completion credit
 
-Figures are simulated. Latencies are p50 / p99 in ms of `peak` with four I/O threads, seconds 3 to 7, seed 1, one run each.
+Figures are simulated, except under [real sockets](#real-sockets). Latencies are p50 / p99 in ms of `peak` with four I/O threads, seconds 3 to 7, seed 1, one run each.
 
 ## Problem
 
@@ -58,7 +58,37 @@ The remaining drops are in bursts of 10 and 13 KiB, as most were before. `incast
 - **Classes among few senders** let them bypass their weights: 2.5 to 1 instead of 3 to 1.
 - **Counting only senders that have a class as forfeiting** never gave most of them a first class: p50 23.9.
 
+## Why it was removed for a while
+
+`OverloadTest.SchedulingDelayIsNoOverload` failed with it. The guess was that the link controller took the queue of the completion credit for congestion. That was wrong: the link had no queue.
+The test's thread [counted its catching up as a wait in the sockets](scheduling-delay.md#catching-up), and was just below the threshold without completion credit too.
+
+## Real sockets
+
+In [three alternating runs](measurements/traced-targets.md) of `peak`, p50 fell from 26.6 to 24.2 ms, and a gateway's CPU time from 250 to 217 µs, because fewer messages need a timer or a second transmission call.
+The p99 did not improve: it was 62.4 to 64.2 ms, against 62.4 to 62.9. The aggregator's CPU time did not rise.
+
+## What it costs elsewhere
+
+Each cell has one run for each seed, from seed 1 on. The bursts are on top of `peak`.
+
+| Case | Figure | Without | With |
+| --- | --- | --- | --- |
+| Eight bursts of 12 to 256 KiB from all senders | Drops, of 4.4 million packets | 0, 0 | 0, 0 |
+| Bursts of 12 to 128 KiB, four from the small branches and four from the city branches | Drops, of 4.2 million | 127, 5,999, 55, 0, 0 | 2,415, 4,133, 0, 2,393, 0 |
+| Eight bursts of 64 and 128 KiB from the small branches | Drops, of 3.5 million | 10,193, 12,438, 8,777 | 4,654, 1,714, 7,605 |
+| `incast`; `peak-bursts`; `large-burst` | Drops | 0; 1,445; 4,844 | 0; 0; 4,556 |
+| `large-burst` | p99 | 3,149 | 3,253 |
+| `peak-cuts` | Worst-second p99 | 95 | 95 |
+| `peak-restart` | Worst-second p99 | 1,554, 1,504, 1,511 | **1,843**, 1,505, 1,495 |
+| The same at a quarter of the size | Worst-second p99 | 1,467, 1,599, 1,497, 1,535 | 1,506, 1,628, 1,474, 1,519 |
+| `crashes`; `regional-outage`; `grant-stall` | p99 | 2,190; 7,750; 130 | 2,188; 7,740; 130 |
+| 1,000 fresh seeds of `pullwire-lab networks` | Failures | 123 | 125 |
+
+A burst from only the distant senders overflows the buffer with or without it, because [it is noticed late](../docs/architecture.md#link-credit). The slow run of `peak-restart` dropped 78 packets, which the others did not; it was not traced.
+2,000 fresh fault seeds passed, but their worlds have too few senders for completion credit. `CompletionCreditTest` covers loss, cuts and pauses with 200.
+
 ## Not done
 
-Nothing was measured on real sockets, with bursts from subsets, or with a burst that is sent message by message. A sender can raise its rank by sending many messages.
+No burst was measured on real sockets. A sender can raise its rank by sending many messages.
 Early credit that just meets a deadline gained 2.6 ms of p99 in an earlier prototype, and was not built.

@@ -66,3 +66,35 @@ get no such request, because it would add a packet for little gain.
 
 My first prediction ignored that a message usually waits for the commit in progress too. Its grants then came early, the data left outside the receiver's schedule, and the
 ingress queue overflowed.
+
+## The floor
+
+These are counts for each message, from `perf stat` on 40 gateways with the sizes of `peak`, before completion credit. The machine was loaded, so some commits had two messages.
+The floor is what the guarantees need if no messages share a commit; it is computed, not run.
+
+| | Without an outbox | Floor | With an outbox | Floor |
+| --- | --- | --- | --- | --- |
+| Context switches | 2.1; 3.1 on a quiet host | 2 | 5.6; 6.3 on a quiet host | 5 |
+| Syncs | | | 1.5 | 2 |
+| Calls for files | | | 10.5 | 14 |
+| Calls for sockets and timers | 3.4 | 2 | 3.3 | 2 |
+| Calls to wait and to wake | 2.0 | 2 | 6.8 | 8 |
+
+A wake-up costs 60 to 80 µs together with the work that follows it, for TCP too, because 600 processes keep no cache or TLB entry. AES-GCM and CRC-32C together take about 20 µs.
+So the floor is about 150 µs without an outbox and 310 with one, against the [measured 217 and 365](measurements/traced-targets.md). Of the five wake-ups, two are the outbox thread's, for the message and for its outcome.
+The other three are the application's: for its next message, for the `stored` event and for the completion. Only a commit on the application's thread would remove any of them, and [a hung disk rules that out](#who-reads-the-sockets).
+
+A profile with call stacks, without the context switches, has no large item:
+
+| Part | Share of a durable gateway, % | Verdict |
+| --- | --- | --- |
+| Sending and receiving packets, with the protocol and the cipher | 34 | Completion credit saves a tenth of the batches. |
+| The frame and the two seals | 7 | Needed |
+| Looking up both paths after a commit | 5 | It detects a deleted or replaced file. |
+| Reading the size and the seal before a commit | 4 | It detects a truncated or overwritten file. `lseek` in place of `fstat` would save under 1%. Not built. |
+| Encoding and applying the records | 9 | |
+| Formatting a debug log line for each `stored` event | 2.5 | Removed |
+| The poll of the core in `send`, which has nothing to transmit yet | 2 | Not removed, because most of its visits would move to the next poll. |
+
+**Lanes.** Side by side with `--direct`, one aggregator and 40 gateways of `peak-ledger`, the gateways took 0.95 and 0.87 cores with eight lanes, against 0.83 and at least 0.75 with one connection: about 14% more. That was not profiled.
+With eight members and `full-rate`, they took 342 µs with lanes and 345 without.

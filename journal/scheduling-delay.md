@@ -33,3 +33,11 @@ So the order of the grants, and not a false overload, sets the cost of a single 
 
 Three alternating pairs on real sockets, at a load average of 70 on 32 cores and with a low priority, had a p99 of 7 to 13 s for both builds. The emulator was
 starved too, so they rank nothing.
+
+## Catching up
+
+The CPU time of a backlog kept growing while the thread caught up, until it met the falling wait. A thread that needed 31% of a core, and had got 17% for 36 ms, so reported a wait of 10 ms just when it had a whole core again.
+`OverloadTest.SchedulingDelayIsNoOverload` stayed below the link controller's threshold by only 11%, and any change in the timing of packets could cross it. [Completion credit](completion-credit.md) did, with the same CPU time and as many packets.
+
+The time by which the wait has fallen from its peak is now subtracted. A thread whose load is under half of its capacity then reports nothing while it catches up, and one at 95% reports nearly all of its wait.
+In that test, the highest delay that the controller sees fell from 6.6 to 2.1 ms without completion credit, and from 6.7 to 2.6 ms with it. Subtracting each round's decrease instead was not built, because noise between sockets would hide a real overload.

@@ -17,3 +17,4 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [Making bursts and crashes valid runs](valid-runs.md)
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [The full rate on several machines, with lanes](full-rate-with-lanes.md)
+- [Tracing four missed targets](traced-targets.md)

@@ -1,4 +1,7 @@
 // Completion credit saves the wait for a grant, and a burst of any size still fits the buffer.
+#include <numeric>
+
+#include "lab/scenario/seeded_random.hpp"
 #include "tests/sim/world_fixture.hpp"
 
 namespace pullwire::sim {
@@ -59,6 +62,36 @@ TEST_F(CompletionCreditTest, BurstOfEachSizeFitsTheBuffer) {
     EXPECT_EQ(get_drop_count(), 0U) << size << " bytes";
     run_light_load(400ms, 0);
   }
+  expect_no_reconnect();
+}
+
+// The worlds of the fault simulator have too few senders for completion credit.
+TEST_F(CompletionCreditTest, LossesCutsAndPausesBreakNoCreditLimit) {
+  for (lab::GatewaySpec& gateway : config_.scenario.gateways) {
+    lab::PathSpec& path = gateway.paths.front();
+    path.loss = path.reorder = path.duplicate = 0.02;
+    path.jitter = 3ms;
+    gateway.paths.push_back(make_path(60ms, 30));
+  }
+  lab::Event& cut = add_event(lab::EventKind::cut_path, 3500ms, 300ms);
+  cut.gateways.resize(kGatewayCount / 2);
+  std::iota(cut.gateways.begin(), cut.gateways.end(), 0);
+  start_world();
+  run_light_load(2s, 0);
+  lab::SeededRandom random(1, {});
+  Process& receiver = get_receiver().get_host().get_process();
+  for (int step = 0; step < 1500; ++step) {
+    // Low indexes send more, and so get more classes.
+    const std::size_t sender = random.draw_below(1 + random.draw_below(kGatewayCount));
+    send_messages(sender, 1 + random.draw_below(3), random.draw_below(1000U << step % 9));
+    if (step % 500 == 200) {
+      receiver.pause();
+    } else if (step % 500 == 240) {
+      receiver.resume();
+    }
+    world_->run_for(1ms);
+  }
+  expect_all_delivered_once(5s);
   expect_no_reconnect();
 }
 
