@@ -60,6 +60,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Tail probes against Reed-Solomon repair](tail-repair.md) | Current |
 | [Sharing a bottleneck with TCP](tcp-fairness.md) | Current |
 | [The traffic of an idle or refused gateway](idle-traffic.md) | Current |
+| [Cold starts and idle cost of large fleets](large-fleets.md) | Current |
 | [TCP as a path](tcp-paths.md) | Current |
 | [The sender with a long backlog](bulk-sender.md) | Current |
 | [Slow, paused and killed senders and the memory budget](slow-senders.md) | Current |

@@ -26,6 +26,8 @@ Simulated for the hardest case, with two primary uplinks and a backup, IPv6, 2% 
 | 8 | 263 | 237 to 295 |
 | 32 | 297 | 247 to 388 |
 
+With 8 lanes, 32 members, a primary uplink and a backup, and no loss, it is 231 MB, of which 41 MB on the backup.
+
 A lost keep-alive costs about 2 KB, because it makes the sender probe all paths. That is what brings the last row to the limit.
 
 What went wrong on the way:
@@ -54,7 +56,7 @@ that a gateway opens while the store is down. There are three rules now:
    database would have cost every gateway up to a minute more. The pause alone would grow without bound, and the budget alone would slow short failures.
 3. A session without connections does not probe its backups in its first 10 s.
 
-Simulated, MB in 30 days, at the rate of the stated period (`BackupUplinkTest`, `LongFailureTest`):
+Simulated with the budget of 259 MB and without lanes, MB in 30 days, at the rate of the stated period (`BackupUplinkTest`, `LongFailureTest`):
 
 | Failure | Backup, from 30 s to 5.5 min | All uplinks, from 20 to 25 min | All uplinks, in the fourth hour |
 | --- | --- | --- | --- |

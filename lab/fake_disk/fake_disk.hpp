@@ -9,6 +9,7 @@
 #include <string>
 #include <vector>
 
+#include "lab/fake_disk/paged_bytes.hpp"
 #include "store/log/file_system.hpp"
 
 namespace pullwire::lab {
@@ -72,8 +73,8 @@ class FakeDisk final : public FileSystem {
   class FakeDirectory;
 
   struct Inode {
-    std::vector<std::byte> cached_bytes;
-    std::vector<std::byte> durable_bytes;
+    PagedBytes cached_bytes;
+    PagedBytes durable_bytes;
     std::set<std::size_t> dirty_sectors;
     std::uint64_t number = 0;
   };

@@ -19,7 +19,15 @@ namespace {
 constexpr std::string_view kMemoryDirectory = "/dev/shm";
 constexpr int kMaxLogLines = 10;
 
+/// The emulator's address plan has a port for each.
+constexpr std::size_t kMaxRunGatewayCount = 16'000;
+
 Status check_options(const Scenario& scenario, const RunOptions& options) {
+  if (scenario.gateways.size() > kMaxRunGatewayCount) {
+    return Error{ErrorCode::invalid_argument,
+                 fmt::format("the scenario has {} gateways; only the simulator runs more than {}",
+                             scenario.gateways.size(), kMaxRunGatewayCount)};
+  }
   for (const std::uint32_t gateway : options.competing_gateways) {
     if (gateway >= scenario.gateways.size() || scenario.warmup >= scenario.duration) {
       return Error{ErrorCode::invalid_argument,

@@ -77,6 +77,10 @@ class GreedyHandshake final : public ClientHandshake {
     return inner_->poll_transmit(now, output);
   }
   void set_route_policy(RoutePolicy& policy) override { inner_->set_route_policy(policy); }
+  bool can_resume(Instant now) const override { return inner_->can_resume(now); }
+  void resume(Instant now, const std::vector<std::byte>& request) override {
+    inner_->resume(now, request);
+  }
   void report_refusal() override { inner_->report_refusal(); }
   std::optional<std::uint64_t> get_client_id() const override { return inner_->get_client_id(); }
   bool has_response() const override { return inner_->has_response(); }

@@ -130,6 +130,13 @@ void Gateway::handle_completion(const Completion::Data& completion) {
 void Gateway::handle_event(const Event& event) {
   if (event.kind == EventKind::disconnected) {
     ++totals_.reconnects;
+  } else if ((event.kind == EventKind::connected || event.kind == EventKind::failed_over) &&
+             connect_time_ == Duration::max()) {
+    connected_names_.insert(event.peer_name);
+    if (connected_names_.size() == scenario_.aggregators.count_connections()) {
+      connect_time_ = environment_.get_elapsed();
+      connected_names_.clear();
+    }
   } else if (event.kind == EventKind::writable) {
     for (Connection& connection : connections_) {
       connection.is_blocked = false;

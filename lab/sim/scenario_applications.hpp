@@ -1,6 +1,7 @@
 // The gateway and aggregator applications of a scenario.
 #pragma once
 
+#include <set>
 #include <utility>
 
 #include "lab/load/consumer_model.hpp"
@@ -44,6 +45,9 @@ class Gateway final : public SenderApplication {
 
   SenderHost& get_host() { return host_; }
   const lab::GatewayTotals& get_totals() const { return totals_; }
+  /// Returns the time since t=0 at which each of its connections had been connected, or the
+  /// maximum.
+  Duration get_connect_time() const { return connect_time_; }
   /// Whether every message has an outcome or was destroyed.
   bool is_finished() const;
   /// Call it after a kill that destroyed the copies of accepted messages: they are not resubmitted.
@@ -82,6 +86,9 @@ class Gateway final : public SenderApplication {
   std::vector<lab::SendBufferMeter> unconfirmed_bytes_;
   const lab::SendBufferMeter empty_meter_;
   lab::GatewayTotals totals_;
+  /// Until `connect_time_` is set, the connections that have been connected.
+  std::set<std::string> connected_names_;
+  Duration connect_time_ = Duration::max();
 };
 
 /// Takes messages as the scenario's consumer model says.

@@ -292,8 +292,19 @@ class ScenarioSimulation {
         }
       }
     }
+    add_connect_time(counters);
     add_counter("simulator_events", environment_.get_loop().get_event_count());
     return result;
+  }
+
+  void add_connect_time(std::map<std::string, double>& counters) const {
+    std::vector<Duration> times;
+    std::ranges::transform(gateways_, std::back_inserter(times), &Gateway::get_connect_time);
+    std::ranges::sort(times);
+    const Duration time = times[(times.size() * 99 + 99) / 100 - 1];
+    if (scenario_.cold_start && time != Duration::max()) {
+      counters["connect_p99_seconds"] = to_seconds(time);
+    }
   }
 
   void add_link_measurements(SimulationResult& result) {

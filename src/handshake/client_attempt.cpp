@@ -21,6 +21,11 @@ constexpr Duration kUdpHeadStart = 200ms;
 constexpr double kJitterFraction = 0.2;
 // A receiver that answered and then is silent for this long, plus some round trips, is gone.
 constexpr Duration kSilenceTimeout = 2s;
+// An overloaded receiver gets this many times its longest delay so far, up to a bound.
+constexpr int kAnswerDelayFactor = 4;
+constexpr Duration kMaxSilenceTimeout = 10s;
+// An ephemeral key is not kept for longer.
+constexpr Duration kMaxResumeAge = 1min;
 constexpr Duration kProgressTimeout = 30s;
 constexpr unsigned kMaxAlertRetransmissions = 2;
 
@@ -90,6 +95,20 @@ Instant ClientAttempt::poll_transmit(Instant now, TransmitQueue& output) {
     route.omits_fragments = false;
   }
   return is_finished_ ? kNever : timeout_time_;
+}
+
+bool ClientAttempt::can_resume(Instant now) const {
+  return state_id_ == 0 && !has_response() && !is_finished_ && now < start_time_ + kMaxResumeAge;
+}
+
+void ClientAttempt::resume(Instant now, std::span<const std::byte> request) {
+  exchange_.set_payload(request);
+  timeout_count_ = 0;
+  for (ClientRoute& route : routes_) {
+    route.next_fragment_index = 0;
+    route.is_packet_due = route.is_probe_due = true;
+  }
+  restart_timer(now);
 }
 
 std::optional<Address> ClientAttempt::get_server_address() const {
@@ -179,6 +198,7 @@ void ClientAttempt::select_route(ClientRoute& route, const HandshakePacket& pack
   const auto sample = static_cast<std::int32_t>(get_timestamp(arrival_time) - packet.timestamp);
   const Duration age = std::max<Duration>(arrival_time - start_time_, 1us);
   round_trip_time_ = std::clamp<Duration>(std::chrono::microseconds(sample), 1us, age);
+  max_answer_delay_ = std::max(max_answer_delay_, round_trip_time_);
 }
 
 void ClientAttempt::process_input() {
@@ -207,9 +227,15 @@ void ClientAttempt::process_input() {
 
 void ClientAttempt::handle_timeout(Instant now) {
   ++timeout_count_;
+  // A late timer shows that this host is short of CPU, and it has not asked meanwhile.
+  max_answer_delay_ = std::max(max_answer_delay_, now - timeout_time_);
+  const Duration silence_timeout =
+      kSilenceTimeout +
+      std::max(4 * round_trip_time_,
+               std::min(kAnswerDelayFactor * max_answer_delay_, kMaxSilenceTimeout));
   if (result_ && timeout_count_ > kMaxAlertRetransmissions) {
     is_finished_ = true;
-  } else if (response_time_ && now - *response_time_ > kSilenceTimeout + 4 * round_trip_time_) {
+  } else if (response_time_ && now - *response_time_ > silence_timeout) {
     schedule_->record_silence(*response_time_);
     finish_with_error(ErrorCode::timeout, "stopped answering during the handshake");
   } else if (state_id_ != 0 && now - progress_time_ > kProgressTimeout) {

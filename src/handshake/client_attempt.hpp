@@ -21,6 +21,8 @@ class ClientAttempt {
   Instant poll_transmit(Instant now, TransmitQueue& output);
   std::uint64_t get_client_id() const { return client_id_; }
   bool has_response() const { return response_time_.has_value(); }
+  bool can_resume(Instant now) const;
+  void resume(Instant now, std::span<const std::byte> request);
   /// Call it after `poll_transmit`, which sends the last acknowledgement.
   std::optional<Result<CompletedHandshake>> take_result();
 
@@ -78,6 +80,8 @@ class ClientAttempt {
   Instant timeout_time_;
   std::optional<Instant> response_time_;
   Duration round_trip_time_{};
+  /// The longest round trip so far, or the longest lateness of the timer.
+  Duration max_answer_delay_{};
   unsigned timeout_count_ = 0;
   /// When and where fragments that were lost repeatedly are next sent over UDP.
   Instant retransmission_time_;

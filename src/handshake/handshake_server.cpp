@@ -18,7 +18,8 @@ constexpr std::size_t kMaxFailureCount = 256;
 constexpr std::size_t kTlsStepsPerPoll = 4;
 // Closing handshakes hold no TLS state, so this many times `max_handshake_count` may exist.
 constexpr std::size_t kTotalCountFactor = 4;
-// A full server may replace a handshake that has waited this long for its client.
+// A full server may replace a handshake that has waited this long for its client, or for
+// as long as recent handshakes have taken. Busy clients would otherwise all start again.
 constexpr Duration kStallTimeout = 2s;
 constexpr Duration kVersionReportInterval = 100ms;
 
@@ -46,7 +47,12 @@ class HandshakeServer::Implementation {
 
   Instant poll_transmit(Instant now, TransmitQueue& output) {
     while (!by_progress_.empty() && by_progress_.begin()->first + limits_.idle_timeout <= now) {
-      erase_entry(by_progress_.begin()->second);
+      const std::uint64_t client_id = by_progress_.begin()->second;
+      if (entries_.at(client_id).handshake->has_work()) {
+        update_entry(now, client_id, true);
+      } else {
+        erase_entry(client_id);
+      }
     }
     for (std::size_t step = 0; step < kTlsStepsPerPoll && sources_.has_work(); ++step) {
       process_input(now, sources_.take_work());
@@ -87,6 +93,7 @@ class HandshakeServer::Implementation {
     std::unique_ptr<ServerHandshake> handshake;
     Address remote;
     Instant progress_time;
+    Instant start_time = progress_time;
     std::uint64_t handshake_id = 0;
     std::size_t size = 0;
     bool is_validated = false;
@@ -152,7 +159,7 @@ class HandshakeServer::Implementation {
     if (!victim_id) {
       const auto [progress_time, client_id] = sources_.get_oldest_handshake();
       const ServerHandshake& oldest = *entries_.at(client_id).handshake;
-      if (now - progress_time < kStallTimeout || oldest.has_work() ||
+      if (now - progress_time < std::max(kStallTimeout, recent_duration_) || oldest.has_work() ||
           oldest.get_phase() != Phase::negotiating) {
         return false;
       }
@@ -198,7 +205,7 @@ class HandshakeServer::Implementation {
       --unvalidated_count_;
     }
     if (handshake.has_work()) {
-      sources_.add_work(entry.remote, client_id);
+      sources_.add_work(entry.remote, client_id, handshake.has_begun());
     }
     transmit_ids_.insert(client_id);
     buffered_size_ -= std::exchange(entry.size, handshake.get_buffered_size());
@@ -232,6 +239,9 @@ class HandshakeServer::Implementation {
     if (!result) {
       report_failure(entry.remote, result.error());
     } else if (std::optional<IncomingHandshake>& incoming = *result) {
+      // Only an authenticated sender can raise it.
+      const Duration duration = std::min(now - entry.start_time, limits_.idle_timeout);
+      recent_duration_ = std::max(duration, recent_duration_ - recent_duration_ / 16);
       entry.handshake_id = ++last_handshake_id_;
       incoming->handshake_id = entry.handshake_id;
       awaited_replies_.emplace(entry.handshake_id, client_id);
@@ -264,6 +274,8 @@ class HandshakeServer::Implementation {
   std::size_t unvalidated_count_ = 0;
   std::size_t buffered_size_ = 0;
   std::uint64_t last_handshake_id_ = 0;
+  /// The decaying peak of the time from a hello to its request.
+  Duration recent_duration_{};
   Instant version_report_time_ = Instant::min();
   std::vector<IncomingHandshake> incoming_;
   std::vector<HandshakeFailure> failures_;

@@ -27,6 +27,8 @@ class ServerHandshake {
   bool handle_packet(Instant now, const HandshakePacket& packet, const Datagram& datagram,
                      bool is_validated);
   bool has_work() const { return phase_ == Phase::negotiating && channel_.has_input(); }
+  /// Whether it has done the work for the hello.
+  bool has_begun() const { return exchange_.has_value(); }
   /// Does the TLS work. Returns the sender, without a `handshake_id`, when its request is complete.
   Result<std::optional<IncomingHandshake>> process_input();
   /// Requires Phase::awaiting_reply.

@@ -58,7 +58,7 @@ std::optional<std::uint64_t> SourceTable::find_excess_handshake(const Address& r
   return sources_.at(by_size_.rbegin()->second).keys.begin()->second;
 }
 
-void SourceTable::add_work(const Address& remote, std::uint64_t client_id) {
+void SourceTable::add_work(const Address& remote, std::uint64_t client_id, bool has_begun) {
   if (!queued_ids_.insert(client_id).second) {
     return;
   }
@@ -67,7 +67,7 @@ void SourceTable::add_work(const Address& remote, std::uint64_t client_id) {
   if (source.work.empty()) {
     work_order_.push_back(prefix);
   }
-  source.work.push_back(client_id);
+  source.work.insert(has_begun ? source.work.begin() : source.work.end(), client_id);
 }
 
 std::uint64_t SourceTable::take_work() {

@@ -19,6 +19,8 @@ constexpr Duration kExcessCheckInterval = 500ms;
 constexpr std::uint32_t kResetHintsPerInterval = 1000;
 /// How long a sender name's counters outlast its last session.
 constexpr Duration kSenderRetention = 10min;
+/// The resolution of the retentions of a name that sleeps.
+constexpr Duration kMaxSleepTime = 1min;
 
 bool holds_contended_quota(Instant now, const Delivery& delivery) {
   const ConnectionRecord& record = *delivery.stream->connection;
@@ -82,7 +84,15 @@ void ReceiverShard::handle_datagram(Instant now, const Datagram& datagram, Trans
     return;
   }
   const PacketHeader header = read_packet_header(datagram.bytes);
-  if (ReceiverSession* session = sessions_->find_session(header.session_id.number)) {
+  ReceiverSession* session = sessions_->find_session(header.session_id.number);
+  if (session != nullptr && context_->schedule.wake_sender(session->get_sender())) {
+    // The measurements of its next message must not start before its sleep.
+    SenderRecord& sender = session->get_sender();
+    check_sessions(now, sender);
+    check_records(now, sender);
+    session = sessions_->find_session(header.session_id.number);
+  }
+  if (session != nullptr) {
     if (const Status status = session->handle_datagram(now, datagram); !status) {
       sessions_->end_session(now, *session, status.error());
     } else if (context_->packet.attach) {
@@ -200,35 +210,88 @@ void ReceiverShard::run_checks(Instant now) {
   DeliveryList returned;
   context_->queue.take_returned(context_->shard_index, returned);
   handle_settlements(now, returned);
-  sessions_->check_sessions(now, [&](ReceiverSession& session) { return session.run_checks(now); });
+  SenderSchedule& schedule = context_->schedule;
+  const bool may_sleep = is_steady();
+  schedule.wake_senders(may_sleep ? now : kNever);
+  const std::vector<SenderRecord*> senders = schedule.list_awake_senders();
+  for (SenderRecord* sender : senders) {
+    check_sessions(now, *sender);
+  }
   context_->delay_reporter.finish_interval(now);
-  std::erase_if(context_->records, [&](const auto& entry) {
-    ConnectionRecord& record = *entry.second;
+  context_->fenced_verdicts.remove_expired_entries(now);
+  context_->fenced_messages.remove_expired_messages(now);
+  has_limit_waiters_ = false;
+  for (SenderRecord* sender : senders) {
+    check_records(now, *sender);
+    has_limit_waiters_ |= !sender->limit_waiters.empty();
+    if (sender->reserved_bytes + sender->unstored_entry_count != 0) {
+      continue;
+    }
+    if (sender->sessions.empty() && sender->use_count == 0 &&
+        now > sender->active_time + kSenderRetention) {
+      schedule.remove_sender(*sender);
+      context_->senders.erase(context_->senders.find(sender->name));
+    } else if (may_sleep) {
+      sleep_if_idle(now, *sender);
+    }
+  }
+}
+
+void ReceiverShard::check_sessions(Instant now, SenderRecord& sender) {
+  for (std::size_t index = sender.sessions.size(); index-- != 0;) {
+    ReceiverSession& session = *sender.sessions[index];
+    if (const Status status = session.run_checks(now); !status) {
+      sessions_->end_session(now, session, status.error());
+    }
+  }
+}
+
+void ReceiverShard::check_records(Instant now, SenderRecord& sender) {
+  ShardContext::RecordMap& records = context_->records;
+  auto entry = records.lower_bound({sender.name});
+  while (entry != records.end() && entry->first.sender_name == sender.name) {
+    ConnectionRecord& record = *entry->second;
+    // The next attach waits for the verdicts of a record that is writing.
+    if (record.has_ended() && !record.is_writing()) {
+      --sender.use_count;
+      sender.active_time = now;
+      entry = records.erase(entry);
+      continue;
+    }
     if (!record.has_ended()) {
       record.run_timers(now);
       if (record.has_loss_report()) {
         // Another receiver may have acknowledged it.
         context_->update_hold(record);
       }
-      return false;
     }
-    // The next attach waits for its verdicts.
-    if (record.is_writing()) {
-      return false;
-    }
-    --record.get_sender().use_count;
-    record.get_sender().active_time = now;
-    return true;
-  });
-  context_->fenced_verdicts.remove_expired_entries(now);
-  context_->fenced_messages.remove_expired_messages(now);
-  std::erase_if(context_->senders, [&](const auto& entry) {
-    const SenderRecord& sender = entry.second;
-    return sender.sessions.empty() && now > sender.active_time + kSenderRetention &&
-           sender.use_count + sender.reserved_bytes + sender.unstored_entry_count == 0;
-  });
-  has_limit_waiters_ = std::ranges::any_of(
-      context_->senders, [](const auto& entry) { return !entry.second.limit_waiters.empty(); });
+    ++entry;
+  }
+}
+
+bool ReceiverShard::is_steady() const {
+  return !context_->is_draining && !context_->store_availability.is_failing() &&
+         context_->budget_state.is_memory_open &&
+         context_->delay_reporter.get_lasting_wait() < kSlowWait;
+}
+
+void ReceiverShard::sleep_if_idle(Instant now, SenderRecord& sender) {
+  if (now < sender.input_time + SenderSchedule::kIdleTime || !sender.limit_waiters.empty() ||
+      !std::ranges::all_of(context_->list_records(sender.name), [&](ConnectionRecord* record) {
+        return record->is_idle() &&
+               (!context_->queue.is_store_shared() || !watcher_->needs_check(*record));
+      })) {
+    return;
+  }
+  Instant wake_time = now + kMaxSleepTime;
+  for (const ReceiverSession* session : sender.sessions) {
+    wake_time = std::min(wake_time, session->get_expiry_time());
+  }
+  context_->schedule.begin_sleep(sender, wake_time);
+}
+
+std::size_t ReceiverShard::count_awake_senders() const {
+  return context_->schedule.list_awake_senders().size();
 }
 
 void ReceiverShard::evict_delayed_messages(Instant now) {
@@ -296,6 +359,10 @@ void ReceiverShard::enable_fleet_reports(std::string receiver_name, bool has_joi
 
 void ReceiverShard::set_suspended_time(Duration suspended_time) {
   context_->queue.set_suspended_time(suspended_time);
+  if (suspended_time > suspended_time_ + kMinTimeout) {
+    suspended_time_ = suspended_time;
+    context_->schedule.wake_senders(kNever);
+  }
 }
 
 void ReceiverShard::add_cpu_time(Duration cpu_time, Duration send_time) {
@@ -334,6 +401,7 @@ void ReceiverShard::set_sender_policy(Instant now, const std::string& sender_nam
                                       const SenderPolicy& policy) {
   context_->policies[sender_name] = policy;
   if (const auto found = context_->senders.find(sender_name); found != context_->senders.end()) {
+    context_->schedule.wake_sender(found->second);
     if (std::exchange(found->second.policy, policy).rate_cap != policy.rate_cap) {
       found->second.rate_cap_time = now;
     }
@@ -367,6 +435,7 @@ void ReceiverShard::disconnect_sender(Instant now, const std::string& sender_nam
     return;
   }
   SenderRecord& sender = found->second;
+  context_->schedule.wake_sender(sender);
   attaches_->refuse_attaches(now, &sender, error);
   while (!sender.sessions.empty()) {
     sessions_->end_session(now, *sender.sessions.back(), error);
@@ -379,6 +448,7 @@ void ReceiverShard::disconnect_sender(Instant now, const std::string& sender_nam
 
 void ReceiverShard::verify_peers(Instant now,
                                  const std::function<Status(const PeerIdentity&)>& verify) {
+  context_->schedule.wake_senders(kNever);
   sessions_->check_sessions(
       now, [&](ReceiverSession& session) { return verify(session.get_peer_identity()); });
   for (const auto& [key, record] : context_->records) {
@@ -387,6 +457,7 @@ void ReceiverShard::verify_peers(Instant now,
 }
 
 void ReceiverShard::begin_drain(Instant now) {
+  context_->schedule.wake_senders(kNever);
   context_->is_draining = true;
   attaches_->refuse_attaches(now, nullptr, {ErrorCode::closed, "the receiver is closing"});
   for (const auto& [key, record] : context_->records) {

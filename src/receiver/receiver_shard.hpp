@@ -24,6 +24,7 @@ class OwnershipWatcher;
 class ResetTokenIssuer;
 class SessionTable;
 struct Grant;
+struct SenderRecord;
 struct ShardContext;
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -52,6 +53,8 @@ class ReceiverShard {
   std::size_t count_new_deliveries() const;
   /// Optional. Passes them to the delivery queue.
   void push_deliveries();
+  /// See SenderSchedule.
+  std::size_t count_awake_senders() const;
   /// Returns a moving average over the sessions that were sent packets.
   Duration get_round_trip_time() const { return round_trip_time_; }
 
@@ -105,6 +108,12 @@ class ReceiverShard {
   void observe_pause(Duration pause);
   void exchange_with_budget(Instant now);
   void run_checks(Instant now);
+  /// These run the timers of one name, which is awake.
+  void check_sessions(Instant now, SenderRecord& sender);
+  void check_records(Instant now, SenderRecord& sender);
+  /// Returns whether an idle name has nothing to be told, so that it may sleep.
+  bool is_steady() const;
+  void sleep_if_idle(Instant now, SenderRecord& sender);
   void evict_delayed_messages(Instant now);
   /// See DeliveryQueue::remove_excess.
   void drop_excess_messages(Instant now);
@@ -118,6 +127,7 @@ class ReceiverShard {
   std::vector<Grant> grants_;
   SocketBacklog socket_backlog_;
   Duration round_trip_time_{};
+  Duration suspended_time_{};
   Instant check_time_;
   Instant eviction_time_;
   Instant excess_check_time_ = Instant::min();

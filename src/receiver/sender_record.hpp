@@ -54,6 +54,10 @@ struct SenderRecord {
   /// The sum of `WriteResult::row_growth` that the AttachLimiter has not been charged.
   std::int64_t row_growth = 0;
   Instant active_time;
+  /// Its latest handshake, or packet that was not only a keep-alive.
+  Instant input_time;
+  /// Set while it sleeps; see SenderSchedule.
+  std::optional<Instant> wake_time;
 
   /// Link credit that was granted, less what its arrivals have earned.
   DecayingSum unearned_credit{kCreditRecoveryTime};

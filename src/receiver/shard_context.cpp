@@ -9,14 +9,17 @@ void ShardContext::push_deliveries() {
   }
 }
 
-SenderRecord& ShardContext::find_or_create_sender(const std::string& sender_name) {
+SenderRecord& ShardContext::find_or_create_sender(Instant now, const std::string& sender_name) {
   const auto [entry, is_new] = senders.try_emplace(sender_name);
   if (is_new) {
     entry->second.name = sender_name;
     if (const auto policy = policies.find(sender_name); policy != policies.end()) {
       entry->second.policy = policy->second;
     }
+    schedule.add_sender(entry->second);
   }
+  schedule.wake_sender(entry->second);
+  entry->second.input_time = now;
   return entry->second;
 }
 

@@ -17,7 +17,7 @@
 #include "receiver/receipts/fenced_verdicts.hpp"
 #include "receiver/receipts/receipt_writer.hpp"
 #include "receiver/receipts/tag_writer.hpp"
-#include "receiver/sender_record.hpp"
+#include "receiver/sender_schedule.hpp"
 
 namespace pullwire {
 
@@ -65,6 +65,7 @@ struct ShardContext {
   std::map<std::string, SenderRecord, std::less<>> senders;
   /// The latest ownership of each connection.
   RecordMap records;
+  SenderSchedule schedule{*this};
 
   /// Complete messages that wait for `push_deliveries`.
   DeliveryList deliveries;
@@ -96,7 +97,8 @@ struct ShardContext {
   OutcomesFrame outcomes;
 
   void push_deliveries();
-  SenderRecord& find_or_create_sender(const std::string& sender_name);
+  /// Also wakes it.
+  SenderRecord& find_or_create_sender(Instant now, const std::string& sender_name);
   /// Returns null if this receiver has no ownership of the connection, current or just ended.
   ConnectionRecord* find_record(const ConnectionKey& key) const;
   /// Any earlier record of `key` must have ended.

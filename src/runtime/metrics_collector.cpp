@@ -10,8 +10,16 @@
 namespace pullwire {
 namespace {
 
+using Peers = std::map<std::string, ConnectionStatistics>;
+
 /// No certificate can have this name.
 constexpr const char* kOtherPeers = "(other)";
+/// A listed name that is absent for this long frees its series for another.
+constexpr Duration kListingTimeout = 1h;
+/// An unlisted peer gets series while its oldest message has this age, as the example alerts need.
+constexpr Duration kLateAge = 5s;
+/// There are this many listed names for each such peer.
+constexpr std::size_t kListedPeersPerLatePeer = 10;
 
 double convert_to_seconds(Duration duration) {
   return std::chrono::duration<double>(duration).count();
@@ -149,6 +157,23 @@ void merge_connection(ConnectionStatistics& total, ConnectionStatistics source) 
   }
 }
 
+void add_connection(Peers& peers, const std::string& name, ConnectionStatistics connection) {
+  if (const auto peer = peers.find(name); peer != peers.end()) {
+    merge_connection(peer->second, std::move(connection));
+  } else {
+    peers.emplace(name, std::move(connection));
+  }
+}
+
+Peers group_connections(std::vector<ConnectionStatistics> connections) {
+  Peers peers;
+  for (ConnectionStatistics& connection : connections) {
+    const std::string name = connection.peer_name;
+    add_connection(peers, name, std::move(connection));
+  }
+  return peers;
+}
+
 void append_label_value(std::string_view value, std::string& text) {
   for (const char character : value) {
     if (character == '\\' || character == '"' || character == '\n') {
@@ -166,7 +191,10 @@ std::vector<MetricFamily> MetricsCollector::build_families(Statistics statistics
   FamilyBuilder builder(kIsSender ? "pullwire_sender_" : "pullwire_receiver_");
   add_totals(statistics, builder);
   add_health(statistics.health, builder);
-  for (const auto& [name, peer] : group_connections(std::move(statistics.connections))) {
+  Peers peers = group_connections(std::move(statistics.connections));
+  builder.add_series("unlisted_peers", "Peers that have no series of their own.",
+                     static_cast<double>(merge_unlisted_peers(peers)));
+  for (const auto& [name, peer] : peers) {
     add_peer(name, peer, builder);
     for (const PathStatistics& path : peer.paths) {
       add_path(name, path, kIsSender, builder);
@@ -183,24 +211,34 @@ std::vector<MetricFamily> MetricsCollector::collect_families(ReceiverStatistics 
   return build_families(std::move(statistics));
 }
 
-std::map<std::string, ConnectionStatistics> MetricsCollector::group_connections(
-    std::vector<ConnectionStatistics> connections) {
+std::size_t MetricsCollector::merge_unlisted_peers(Peers& peers) {
   const std::lock_guard lock(mutex_);
-  std::map<std::string, ConnectionStatistics> peers;
-  for (ConnectionStatistics& connection : connections) {
-    if (listed_names_.size() < max_peers_) {
-      listed_names_.insert(connection.peer_name);
-    }
-    if (!listed_names_.contains(connection.peer_name)) {
-      connection.peer_name = kOtherPeers;
-      connection.paths.clear();
-      connection.receiver_name.clear();
-    }
-    if (const auto [peer, is_new] = peers.try_emplace(connection.peer_name, connection); !is_new) {
-      merge_connection(peer->second, std::move(connection));
+  const Instant now = read_clock_();
+  std::erase_if(listed_names_, [&](const auto& entry) {
+    return entry.second + kListingTimeout < now && !peers.contains(entry.first);
+  });
+  std::vector<Peers::iterator> unlisted_peers;
+  for (auto peer = peers.begin(); peer != peers.end(); ++peer) {
+    if (listed_names_.size() < max_peers_ || listed_names_.contains(peer->first)) {
+      listed_names_[peer->first] = now;
+    } else {
+      unlisted_peers.push_back(peer);
     }
   }
-  return peers;
+  const auto get_age = [](Peers::iterator peer) { return peer->second.oldest_unconfirmed_age; };
+  std::ranges::stable_sort(unlisted_peers, std::greater(), get_age);
+  std::size_t late_count = 0;
+  for (const Peers::iterator peer : unlisted_peers) {
+    if (late_count < max_peers_ / kListedPeersPerLatePeer && get_age(peer) >= kLateAge) {
+      ++late_count;
+      continue;
+    }
+    ConnectionStatistics connection = std::move(peers.extract(peer).mapped());
+    connection.paths.clear();
+    connection.receiver_name.clear();
+    add_connection(peers, kOtherPeers, std::move(connection));
+  }
+  return unlisted_peers.size() - late_count;
 }
 
 std::string format_metrics(const std::vector<MetricFamily>& families) {

@@ -1,10 +1,11 @@
 // Turns statistics into metric series. The shared library exports it for pullwire::prometheus.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
-#include <set>
 
+#include "base/time.hpp"
 #include "pullwire/statistics.hpp"
 
 namespace pullwire {
@@ -29,7 +30,9 @@ struct MetricFamily {
 class PULLWIRE_API MetricsCollector {
  public:
   /// See MetricsOptions::max_peers.
-  explicit MetricsCollector(std::size_t max_peers) : max_peers_(max_peers) {}
+  explicit MetricsCollector(std::size_t max_peers,
+                            std::function<Instant()> read_clock = std::chrono::steady_clock::now)
+      : max_peers_(max_peers), read_clock_(std::move(read_clock)) {}
 
   std::vector<MetricFamily> collect_families(SenderStatistics statistics);
   std::vector<MetricFamily> collect_families(ReceiverStatistics statistics);
@@ -37,12 +40,14 @@ class PULLWIRE_API MetricsCollector {
  private:
   template <typename Statistics>
   std::vector<MetricFamily> build_families(Statistics statistics);
-  std::map<std::string, ConnectionStatistics> group_connections(
-      std::vector<ConnectionStatistics> connections);
+  /// Moves the peers without series of their own into one entry, and returns their number.
+  std::size_t merge_unlisted_peers(std::map<std::string, ConnectionStatistics>& peers);
 
   std::size_t max_peers_;
+  std::function<Instant()> read_clock_;
   std::mutex mutex_;
-  std::set<std::string> listed_names_;
+  /// When a scrape last had each of the names that always get series.
+  std::map<std::string, Instant> listed_names_;
 };
 
 /// Reads the gateways and the members of `store`. The `max_gateways` that are furthest behind, and

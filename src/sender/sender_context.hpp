@@ -9,6 +9,7 @@
 #include "base/storage_health.hpp"
 #include "sender/congestion/uplink_controller.hpp"
 #include "sender/handshake_queue.hpp"
+#include "sender/handshake_slots.hpp"
 #include "sender/messages/outbox_writer.hpp"
 #include "sender/poll_schedule.hpp"
 #include "sender/sender_config.hpp"
@@ -65,6 +66,7 @@ struct SenderContext {
   /// How late first handshakes and the polls of a FailoverDetector were answered, and how late the
   /// sender's own timers ran.
   PauseTracker reply_delays;
+  HandshakeSlots handshake_slots;
   IdleBudget idle_budget;
   HandshakeQueue handshake_queue{false};
   HandshakeQueue backup_handshake_queue{true};

@@ -33,6 +33,11 @@ tests:
         values: _ _ 1+0x10
       - series: 'pullwire_receiver_peer_connected{job="pw", instance="agg1", peer="gone"}'
         values: 1 1 0 stale
+      # In another job, a sender has moved to a member that does not list it.
+      - series: 'pullwire_receiver_peer_connected{job="large", instance="agg1", peer="moved"}'
+        values: 1 1 0 stale
+      - series: 'pullwire_receiver_unlisted_peers{job="large", instance="agg2"}'
+        values: 0 0 1+0x10
       - series: 'pullwire_sender_peer_connected{instance="moved", peer="agg1"}'
         values: 1 1 0+0x7 1
     alert_rule_test:

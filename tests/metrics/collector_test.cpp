@@ -2,6 +2,7 @@
 #include <prometheus/text_serializer.h>
 
 #include "pullwire/prometheus.hpp"
+#include "runtime/metrics_collector.hpp"
 
 namespace pullwire {
 namespace {
@@ -72,6 +73,42 @@ TEST(Collector, BoundsPeerLabelsAcrossScrapes) {
   EXPECT_THAT(second, Not(HasSubstr("peer=\"gw")));
   EXPECT_THAT(second, HasSubstr("peer_oldest_unconfirmed_seconds{peer=\"(other)\"} 5\n"));
   EXPECT_THAT(second, Not(HasSubstr("path=")));
+}
+
+TEST(Collector, ListsTheLatestPeersOfALargeFleetWithinABoundedSize) {
+  const auto collector = make_receiver_collector([] {
+    ReceiverStatistics statistics;
+    for (int index = 0; index < 25'000; ++index) {
+      // The last 500 are late, and the very last is the latest.
+      statistics.connections.push_back(make_connection(
+          "gw" + std::to_string(100'000 + index), std::max(index - 24'495, 0), Limiter::uplink));
+    }
+    return statistics;
+  });
+  const std::string text = serialize_metrics(*collector);
+  EXPECT_THAT(text, HasSubstr("oldest_unconfirmed_seconds{peer=\"gw124999\"} 504\n"));
+  EXPECT_THAT(text, HasSubstr("path_usable{peer=\"gw124900\""));
+  EXPECT_THAT(text, HasSubstr("oldest_unconfirmed_seconds{peer=\"(other)\"} 404\n"));
+  EXPECT_THAT(text, HasSubstr("pullwire_receiver_unlisted_peers 23900\n"));
+  EXPECT_LT(text.size(), 1'500'000U);
+}
+
+TEST(Collector, AbsentNameFreesItsSeriesAfterAnHour) {
+  Instant now;
+  MetricsCollector collector(1, [&] { return now; });
+  const auto list_peer = [&](const std::string& name) {
+    const std::vector<MetricFamily> families = collector.collect_families(
+        ReceiverStatistics{.connections = {make_connection(name, 0, Limiter::none)}});
+    return std::ranges::find(families, "pullwire_receiver_peer_connected", &MetricFamily::name)
+        ->series.at(0)
+        .labels.at(0)
+        .second;
+  };
+  EXPECT_EQ(list_peer("old"), "old");
+  now += 59min;
+  EXPECT_EQ(list_peer("new"), "(other)");
+  now += 2min;
+  EXPECT_EQ(list_peer("new"), "new");
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ struct FailureCase {
   std::uint32_t member_count;
   /// The first members fail.
   std::uint32_t failed_count;
+  std::uint32_t lane_count = 0;
 };
 
 class BackupUplinkTest : public IdleTrafficFixture,
@@ -19,6 +20,7 @@ class BackupUplinkTest : public IdleTrafficFixture,
   /// The backup is the faster uplink, so it would win a race of the hellos.
   void start_failure() {
     use_group(GetParam().member_count);
+    config_.scenario.aggregators.lane_count = GetParam().lane_count;
     add_gateway_with_backup(10ms);
     config_.deployment.uses_tcp = true;
     start_world();
@@ -78,7 +80,9 @@ INSTANTIATE_TEST_SUITE_P(
                     FailureCase{Failure::refused, 4, 1}, FailureCase{Failure::unreachable, 1, 1},
                     FailureCase{Failure::unreachable, 4, 4},
                     FailureCase{Failure::unreachable, 4, 1}, FailureCase{Failure::store_down, 1, 1},
-                    FailureCase{Failure::store_down, 4, 4}));
+                    FailureCase{Failure::store_down, 4, 4}, FailureCase{Failure::refused, 4, 4, 8},
+                    FailureCase{Failure::unreachable, 4, 4, 8},
+                    FailureCase{Failure::store_down, 4, 4, 8}));
 
 using LongFailureTest = BackupUplinkTest;
 

@@ -56,6 +56,23 @@ TEST_P(IdleGroupSizeTest, MessageTakesOneRoundTripAfterThePrimaryUplinkHasFailed
 
 INSTANTIATE_TEST_SUITE_P(MemberCounts, IdleGroupSizeTest, testing::Values(1, 8, 32));
 
+TEST_F(IdleTrafficTest, GatewayWithLanesProbesItsMemberEverySixSecondsWithinTheBudget) {
+  use_group(32);
+  config_.scenario.aggregators.lane_count = 8;
+  add_gateway_with_backup();
+  start_world();
+  world_->run_for(30s);
+  expect_traffic_within_budget(10min);
+  for (std::uint32_t index = 0; index < 32; ++index) {
+    world_->kill_receiver(index);
+  }
+  world_->run_for(8s);
+  EXPECT_GT(get_sender().get_event_count(EventKind::disconnected), 0U);
+  for (std::uint32_t index = 0; index < 32; ++index) {
+    world_->start_receiver(index);
+  }
+}
+
 TEST_F(IdleTrafficTest, EverySessionOfEightKeepsANatBindingOf30Seconds) {
   use_group(8);
   add_gateway_with_backup();

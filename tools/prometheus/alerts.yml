@@ -15,10 +15,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has unconfirmed messages for {{ $labels.peer }}"
+      # It needs series for every sender. A larger fleet uses the metrics of `pullwire fleet`.
       - alert: PullwireSenderGone
         expr: >
           max by (job, peer) (max_over_time(pullwire_receiver_peer_connected[6h])) == 1
           unless max by (job, peer) (pullwire_receiver_peer_connected) == 1
+          unless on (job) max_over_time(pullwire_receiver_unlisted_peers[6h]) > 0
         for: 5m
         labels: {severity: page}
         annotations:

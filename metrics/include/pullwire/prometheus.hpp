@@ -12,8 +12,8 @@
 namespace pullwire {
 
 struct MetricsOptions {
-  /// The first this many peer names that a collector sees get their own series. All later names
-  /// share `peer="(other)"`, so the number of series is bounded over the collector's lifetime.
+  /// This many peer names get their own series, until they are absent for an hour. A tenth as many
+  /// others get them while their messages are the latest. All the rest share `peer="(other)"`.
   std::size_t max_peers = 1000;
 };
 

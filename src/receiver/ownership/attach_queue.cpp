@@ -9,6 +9,8 @@ namespace pullwire {
 namespace {
 
 constexpr std::size_t kMaxAttachesPerConnection = 8;
+/// A transaction locks the rows of all its attaches until its end, and a failure repeats them all.
+constexpr std::size_t kMaxBatchSize = 256;
 /// A sender that has somewhere else to go does not wait long for this receiver's store.
 constexpr Duration kFailoverTimeout = 3s;
 constexpr Duration kAttachTimeout = 15s;
@@ -78,24 +80,29 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
 
 Status AttachQueue::add_attach(Instant now, SenderRecord& sender, AttachRequest request,
                                Handler handler) {
-  auto& attaches = attaches_[{sender.name, request.outbox_name, request.connection_name}];
+  const ConnectionKey key{sender.name, request.outbox_name, request.connection_name};
+  auto& attaches = attaches_[key];
   if (attaches.size() == kMaxAttachesPerConnection) {
     return Error{ErrorCode::limit_exceeded,
                  fmt::format("{} attaches of this connection wait for the receipt store",
                              kMaxAttachesPerConnection)};
   }
-  attaches.push_back({&sender, std::move(request), std::move(handler), now, now});
+  attaches.push_back({&sender, std::move(request), std::move(handler), now, now, now});
   ++sender.use_count;
+  timer_time_ = std::min(timer_time_, get_expiry(attaches.back()));
+  if (ConnectionRecord* record = context_.find_record(key)) {
+    record->get_attach_state().is_pending = true;
+  }
   return {};
 }
 
 Instant AttachQueue::get_expiry(const Attach& attach) const {
   // An attach waits for the running transaction and for its own. If the store is slow, a refusal
   // would only repeat that work at another receiver.
-  return attach.arrival_time +
-         (attach.request.has_alternatives
-              ? std::min(kFailoverTimeout + 2 * transaction_time_, kAttachTimeout)
-              : kAttachTimeout);
+  const Instant max_time = attach.arrival_time + kAttachTimeout;
+  return attach.request.has_alternatives
+             ? std::min(attach.queue_time + kFailoverTimeout + 2 * transaction_time_, max_time)
+             : max_time;
 }
 
 void AttachQueue::finish_attach(Instant now, Attach& attach, Result<AcceptedAttach> result) {
@@ -105,6 +112,7 @@ void AttachQueue::finish_attach(Instant now, Attach& attach, Result<AcceptedAtta
 }
 
 void AttachQueue::refuse_attaches(Instant now, const SenderRecord* sender, const Error& error) {
+  timer_time_ = now;
   for (auto& [key, attaches] : attaches_) {
     for (Attach& attach : attaches) {
       if (sender == nullptr || attach.sender == sender) {
@@ -115,6 +123,10 @@ void AttachQueue::refuse_attaches(Instant now, const SenderRecord* sender, const
 }
 
 Instant AttachQueue::run_timers(Instant now) {
+  // During a cold start, each poll of the shard would otherwise visit thousands of attaches.
+  if (is_request_out_ && now < timer_time_) {
+    return timer_time_;
+  }
   Instant deadline = store_probe_time_ > now ? store_probe_time_ : kNever;
   for (auto entry = attaches_.begin(); entry != attaches_.end();) {
     auto& [key, attaches] = *entry;
@@ -140,7 +152,7 @@ Instant AttachQueue::run_timers(Instant now) {
     }
     entry = attaches.empty() ? attaches_.erase(entry) : std::next(entry);
   }
-  return deadline;
+  return timer_time_ = deadline;
 }
 
 bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionRecord& record) {
@@ -273,27 +285,44 @@ void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
   }
 }
 
+std::vector<AttachOperation> AttachQueue::prepare_batch(Instant now) {
+  std::vector<AttachMap::value_type*> due_entries;
+  for (auto& entry : attaches_) {
+    if (now >= entry.second.front().step_time) {
+      due_entries.push_back(&entry);
+    }
+  }
+  if (due_entries.size() > kMaxBatchSize) {
+    std::ranges::stable_sort(due_entries, {},
+                             [](const auto* entry) { return entry->second.front().arrival_time; });
+  }
+  std::vector<AttachOperation> operations;
+  for (auto* entry : due_entries) {
+    Attach& attach = entry->second.front();
+    if (operations.size() == kMaxBatchSize) {
+      // While the queue moves, a refusal would only put the attach at the end of another queue.
+      attach.queue_time = store_status_ ? now : attach.queue_time;
+    } else if (auto operation = prepare_operation(now, entry->first, attach)) {
+      attach.step_time = kNever;
+      operations.push_back(std::move(*operation));
+    }
+  }
+  std::ranges::sort(operations, {}, &AttachOperation::key);
+  return operations;
+}
+
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   context_.queue.check_write_stall(now, storage_health_, context_.events);
   if (is_request_out_) {
     return nullptr;
   }
   run_timers(now);
-  std::vector<AttachOperation> operations;
-  for (auto& [key, attaches] : attaches_) {
-    Attach& attach = attaches.front();
-    if (now < attach.step_time) {
-      continue;
-    }
-    if (auto operation = prepare_operation(now, key, attach)) {
-      attach.step_time = kNever;
-      operations.push_back(std::move(*operation));
-    }
-  }
+  std::vector<AttachOperation> operations = prepare_batch(now);
   if (operations.empty() && now < store_probe_time_) {
     return nullptr;
   }
   is_request_out_ = true;
+  timer_time_ = now;
   store_probe_time_ = kNever;
   storage_health_.begin_request(now);
   return make_store_request(

@@ -49,6 +49,8 @@ class AttachQueue {
     /// Empty once it was called.
     Handler handler;
     Instant arrival_time;
+    /// Its arrival, or when a full batch last left it out.
+    Instant queue_time;
     /// The next step may be taken at this time; kNever while the attach is at the store.
     Instant step_time;
     /// Since when the attached instance has been asked to answer, or the store has had `mark`.
@@ -65,6 +67,9 @@ class AttachQueue {
   /// Returns nothing if the attach must wait, or was refused.
   std::optional<AttachOperation> prepare_operation(Instant now, const ConnectionKey& key,
                                                    Attach& attach);
+  /// Prepares the due attaches that have waited longest, and returns them in the order of their
+  /// keys.
+  std::vector<AttachOperation> prepare_batch(Instant now);
   UniqueId draw_token();
   /// Returns what the store's record of the previous owner proves to the sender.
   AttachState::Succession make_succession(const AttachRequest& request, AttachResult& result) const;
@@ -76,6 +81,8 @@ class AttachQueue {
   ShardContext& context_;
   AttachMap attaches_;
   bool is_request_out_ = false;
+  /// While a request is in flight, when `run_timers` next has work.
+  Instant timer_time_ = kNever;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
   StorageHealth storage_health_;
   /// The result of the latest request.

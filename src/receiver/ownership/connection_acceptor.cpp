@@ -58,7 +58,7 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
   const Result<HandshakeRequest> request =
       admission ? decode_handshake_request(handshake.request) : admission.error();
   const Result<SessionTable::OpenedSession> opened =
-      request ? sessions_.open_session(now, context_.find_or_create_sender(name),
+      request ? sessions_.open_session(now, context_.find_or_create_sender(now, name),
                                        std::move(handshake.peer))
               : request.error();
   if (!opened) {

@@ -649,6 +649,12 @@ void ConnectionRecord::run_timers(Instant now) {
   }
 }
 
+bool ConnectionRecord::is_idle() {
+  return is_active() && !has_outstanding_messages() && !is_writing() && !is_held() &&
+         !attach_state_.is_pending && source_.successor_time.load() == kNever &&
+         !get_tags().has_reservation();
+}
+
 void ConnectionRecord::set_drain_request(Instant now, bool is_requested) {
   // A drain that has begun cannot be withdrawn.
   if (!is_active() || std::exchange(is_drain_requested_, is_requested) == is_requested) {

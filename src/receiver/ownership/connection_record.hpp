@@ -139,6 +139,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void begin_drain();
   /// Whether it has neither ended nor begun its drain.
   bool is_active() const { return state_ == State::active; }
+  /// Returns whether `run_timers` has nothing to do before the next input or the end of a
+  /// retention.
+  bool is_idle();
   bool has_ended() const { return state_ == State::ended; }
   /// Follows the loss or the end of the ownership.
   void handle_end(Instant now);

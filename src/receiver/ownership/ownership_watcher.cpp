@@ -51,24 +51,49 @@ void apply_check(Instant now, Instant start_time, ConnectionRecord& record,
 
 bool OwnershipWatcher::needs_check(ConnectionRecord& record) const {
   // A sender that has left may have another owner, and the queued messages hold memory.
-  return !contest_state_ || record.get_attach_state().uncontested_state != contest_state_ ||
+  // A released message may have had a fenced claim, which a late attach elsewhere causes without a
+  // contest. The rotation would take 6 s per 1,000 connections to find that.
+  return record.get_source().delayed_count != 0 || !contest_state_ ||
+         record.get_attach_state().uncontested_state != contest_state_ ||
          (record.get_connection() == nullptr && record.has_outstanding_messages());
 }
 
+void OwnershipWatcher::visit_awake_records(const auto& visit) const {
+  for (const SenderRecord* sender : context_.schedule.list_awake_senders()) {
+    for (auto entry = context_.records.lower_bound({sender->name});
+         entry != context_.records.end() && entry->first.sender_name == sender->name; ++entry) {
+      if (entry->second->is_active()) {
+        visit(entry->second);
+      }
+    }
+  }
+}
+
 OwnershipWatcher::RecordList OwnershipWatcher::select_records(ConnectionKey& cursor) const {
+  if (is_full_comparison_due_) {
+    context_.schedule.wake_senders(kNever);
+  }
+  const auto is_due = [&](ConnectionRecord& record) {
+    return is_full_comparison_due_ || needs_check(record);
+  };
   RecordList records;
+  visit_awake_records([&](const auto& record) {
+    if (is_due(*record)) {
+      records.push_back(record);
+    }
+  });
   std::size_t rotated_count = 0;
   auto entry = context_.records.upper_bound(cursor);
-  for (std::size_t count = 0; count < context_.records.size(); ++count, ++entry) {
+  for (std::size_t count = 0; count < context_.records.size() && rotated_count < kRotationStep;
+       ++count, ++entry) {
     entry = entry == context_.records.end() ? context_.records.begin() : entry;
     const auto& [key, record] = *entry;
-    const bool is_rotated = record->is_active() && rotated_count < kRotationStep;
-    if (is_rotated) {
+    if (record->is_active()) {
       ++rotated_count;
       cursor = key;
-    }
-    if (is_rotated || (record->is_active() && (is_full_comparison_due_ || needs_check(*record)))) {
-      records.push_back(record);
+      if (!is_due(*record)) {
+        records.push_back(record);
+      }
     }
   }
   return records;
@@ -137,24 +162,29 @@ void OwnershipWatcher::finish_request(Instant now, Instant start_time, const Rec
   }
   context_.queue.clear_failed_check(context_.events);
   const bool has_changed = std::exchange(contest_state_, result->contest_state) != contest_state_;
+  SenderSchedule& schedule = context_.schedule;
+  if (has_changed || now >= schedule.get_check_expiry()) {
+    schedule.wake_senders(kNever);
+  }
   for (std::size_t index = 0; index < records.size(); ++index) {
     const CheckResult& check = result->checks[index];
+    if (records[index]->is_active()) {
+      schedule.wake_sender(records[index]->get_sender());
+    }
     records[index]->get_attach_state().uncontested_state =
         check.contest_mark ? std::nullopt : contest_state_;
     apply_check(now, start_time, *records[index], check);
   }
   // After a late result, the next check begins at once, so that no further gap follows.
   watch_time_ = std::min(watch_time_, start_time + kWatchInterval);
-  for (const auto& [key, record] : context_.records) {
-    if (!record->is_active()) {
-      continue;
-    }
+  schedule.set_check_expiry(start_time + kContestTimeout);
+  visit_awake_records([&](const auto& record) {
     if (contest_state_ && record->get_attach_state().uncontested_state == contest_state_) {
       record->handle_check(now, start_time, false);
     } else if (has_changed && records.size() < context_.records.size()) {
       watch_time_ = now;
     }
-  }
+  });
 }
 
 }  // namespace pullwire

@@ -24,12 +24,14 @@ class OwnershipWatcher {
   std::unique_ptr<StoreRequest> take_request(Instant now);
   /// Returns when the next request is due, if that is after `now`.
   Instant get_deadline(Instant now) const { return watch_time_ > now ? watch_time_ : kNever; }
+  /// Whether only the connection's own row can show that it is still owned and uncontested.
+  bool needs_check(ConnectionRecord& record) const;
 
  private:
   using RecordList = std::vector<std::shared_ptr<ConnectionRecord>>;
 
-  /// Whether only the connection's own row can show that it is still owned and uncontested.
-  bool needs_check(ConnectionRecord& record) const;
+  /// Calls `visit` with each active record whose name is awake.
+  void visit_awake_records(const auto& visit) const;
   /// Returns the active records that need a check, and the next ones after `cursor`, which it
   /// advances.
   RecordList select_records(ConnectionKey& cursor) const;

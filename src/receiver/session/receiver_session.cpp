@@ -19,11 +19,20 @@ constexpr int kMaxPacketsPerControl = 8;
 constexpr Duration kWindowRepeatInterval = 500ms;
 /// A session without data for this long gets new conditional credit only with the replies to its
 /// keep-alives. Otherwise each burst of other senders would cost it two packets.
-constexpr Duration kOfferTime = 20s;
+constexpr Duration kOfferTime = SenderSchedule::kIdleTime;
 /// A session that was heard this recently shares its sender name's weight and allowance.
 constexpr Duration kActiveTime = 1s;
 /// A status that arrives this long after one with a higher number is rarely just reordered.
 constexpr Duration kOutdatedStatusTimeout = 1s;
+
+/// Returns whether the sender neither has a message nor asks for anything.
+bool is_keep_alive(const SenderPacket& packet) {
+  return packet.data.empty() && packet.waiting_lists.empty() && packet.cancellations.empty() &&
+         packet.detaches.empty() && !packet.attach && !packet.close &&
+         std::ranges::all_of(packet.connection_statuses, [](const ConnectionStatusFrame& status) {
+           return status.limiter == Limiter::none && !status.requests_drain;
+         });
+}
 
 }  // namespace
 
@@ -132,6 +141,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   ++context_.statistics.packets_received;
   receive_time_ = now;
   data_time_ = packet.data.empty() ? data_time_ : now;
+  sender_.input_time = is_keep_alive(packet) ? sender_.input_time : now;
   latest_path_index_ = header.path_index;
   if (packet.status) {
     update_clocks(datagram.arrival_time);

@@ -36,6 +36,11 @@ class ReceiverSession {
   /// Call it when the handshake's reply leaves, since the sender's session clock starts with that.
   void start_clock(Instant now);
   Instant get_receive_time() const { return receive_time_; }
+  /// Returns when `run_checks` ends it, unless a packet arrives.
+  Instant get_expiry_time() const {
+    return std::min(receive_time_ + kReceiverIdleTimeout + status_.session_keep_alive_delay,
+                    start_time_ + peer_.valid_for);
+  }
   /// Returns whether a keep-alive is overdue by kKeepAliveInterval.
   bool is_silent(Instant now) const {
     return now >= receive_time_ + 2 * kKeepAliveInterval + status_.session_keep_alive_delay;

@@ -17,6 +17,10 @@ constexpr Duration kAttachTimeout = 20s;
 constexpr Duration kMaxAttachDeferral = 3s;
 /// The first resolution of a name may take this long before the lack of an address is an error.
 constexpr Duration kResolutionTimeout = 500ms;
+/// A handshake keeps its slot for this long without an answer, and for this much longer with one.
+constexpr Duration kUnansweredSlotTime = 200ms;
+constexpr Duration kAnsweredSlotTime = 2s;
+constexpr Duration kSlotPollInterval = 10ms;
 constexpr int kHandshakeRoundTripCount = 3;
 /// Covers the time between a connection's detach and its next attach.
 constexpr Duration kUnusedSessionTimeout = 5s;
@@ -99,6 +103,7 @@ void ReceiverEndpoint::update_routes(Instant now) {
 }
 
 void ReceiverEndpoint::update_paths(Instant now) {
+  suspended_handshake_.reset();
   if (session_) {
     const std::vector<Route> routes = list_routes(kMaxPathCount);
     session_->set_routes(now, tcp_fallback_ ? tcp_fallback_->select_routes(routes) : routes);
@@ -125,6 +130,10 @@ void ReceiverEndpoint::remove_attachment(Instant now, Attachment& attachment, co
 
 void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const Error& error) {
   if (handshake_ && handshake_->attachment == &attachment) {
+    if (handshake_->client->can_resume(now)) {
+      handshake_->slot.reset();
+      suspended_handshake_ = std::move(handshake_);
+    }
     handshake_.reset();
   } else if (session_ && attachment.id) {
     session_->get_connections().remove_connection(*attachment.id, error);
@@ -296,7 +305,8 @@ Instant ReceiverEndpoint::start_attaches(Instant now) {
     }
     const Instant deferral_end_time = attachment->start_time + kMaxAttachDeferral;
     if (attachment->needs_handshake) {
-      if (!handshake_ && !start_handshake(now, *attachment)) {
+      deadline = std::min(deadline, handshake_ ? kNever : start_handshake(now, *attachment));
+      if (deadline == now) {
         return now;
       }
     } else if (store_monitor_.has_failed() && attachment->ledger != nullptr &&
@@ -309,16 +319,24 @@ Instant ReceiverEndpoint::start_attaches(Instant now) {
   return deadline;
 }
 
-bool ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
+Instant ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   std::vector<Route> routes = list_routes(SIZE_MAX);
   if (routes.empty()) {
-    return true;
+    return kNever;
+  }
+  HandshakeSlots::Slot slot = context_.handshake_slots.take_slot();
+  if (!slot) {
+    // This wait is not the receiver's, so no timeout counts it.
+    for (Attachment* other : attachments_) {
+      other->start_time = !session_ || other == &attachment ? now : other->start_time;
+    }
+    return now + kSlotPollInterval;
   }
   if (!handshake_limiter_.begin_handshake(now)) {
     attachment.was_skipped = true;
     end_attachment(now, attachment,
                    {ErrorCode::closed, "the receiver has just refused a handshake"});
-    return false;
+    return now;
   }
   if (has_tcp_uplinks()) {
     for (const Route& route : std::vector(routes)) {
@@ -327,12 +345,20 @@ bool ReceiverEndpoint::start_handshake(Instant now, Attachment& attachment) {
   }
   // Id 0 may be in use in the session.
   attachment.id = session_ ? std::nullopt : std::optional<ConnectionId>(0);
-  handshake_ = {
-      context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
-                                          encode_handshake_request({attachment.make_request()})),
-      &attachment};
-  handshake_->client->set_route_policy(handshake_limiter_);
-  return true;
+  std::vector<std::byte> request = encode_handshake_request({attachment.make_request()});
+  handshake_ = std::exchange(suspended_handshake_, std::nullopt);
+  if (handshake_ && handshake_->client->can_resume(now)) {
+    handshake_->attachment = &attachment;
+    handshake_->client->resume(now, request);
+  } else {
+    handshake_ = {context_.handshakes.start_handshake(now, receiver_.name, std::move(routes),
+                                                      std::move(request)),
+                  &attachment, now};
+    handshake_->client->set_route_policy(handshake_limiter_);
+  }
+  handshake_->slot = std::move(slot);
+  handshake_->release_time = now + kUnansweredSlotTime;
+  return kNever;
 }
 
 void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> result) {
@@ -434,7 +460,7 @@ Instant ReceiverEndpoint::check_attach_timeouts(Instant now) {
       continue;
     }
     if (handshake_ && handshake_->attachment == attachment && !has_response) {
-      response_timeout_.add_expired_handshake(attachment->start_time,
+      response_timeout_.add_expired_handshake(now, handshake_->start_time,
                                               handshake_->client->get_client_id());
     }
     attachment->was_unanswered = has_route;
@@ -467,8 +493,8 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
     }
     deadline = std::min(deadline, session_->poll_transmit(now, output));
     deadline = std::min(deadline, check_session(now));
-  } else if (!handshake_ && !attachments_.empty() && !start_handshake(now, *attachments_.front())) {
-    deadline = now;
+  } else if (!handshake_ && !attachments_.empty()) {
+    deadline = start_handshake(now, *attachments_.front());
   }
   if (handshake_) {
     handshake_limiter_.set_has_messages(
@@ -480,6 +506,13 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
       finish_handshake(now, std::move(*result));
       return now;
     }
+    const Instant release_time =
+        handshake_->release_time +
+        (handshake_->client->has_response() ? kAnsweredSlotTime : Duration());
+    if (now >= release_time) {
+      handshake_->slot.reset();
+    }
+    deadline = std::min(deadline, handshake_->slot ? release_time : kNever);
   }
   if (close_packets_.get_byte_count() != 0) {
     output.move_datagrams(close_packets_);

@@ -69,6 +69,10 @@ class ReceiverEndpoint {
   struct Handshake {
     std::unique_ptr<ClientHandshake> client;
     Attachment* attachment;
+    Instant start_time;
+    HandshakeSlots::Slot slot;
+    /// When it gives up `slot`, so that a silent or hung receiver delays no other.
+    Instant release_time;
   };
 
   /// Returns up to `max_count` UDP routes, those to the session's address first.
@@ -86,8 +90,9 @@ class ReceiverEndpoint {
 
   /// Sends the requests that are due in the session. Returns when it should next be called.
   Instant start_attaches(Instant now);
-  /// Returns false if it has ended `attachment` instead.
-  bool start_handshake(Instant now, Attachment& attachment);
+  /// Returns `now` if it has ended `attachment` instead, and a later time if it must wait for a
+  /// slot.
+  Instant start_handshake(Instant now, Attachment& attachment);
   void finish_handshake(Instant now, Result<CompletedHandshake> result);
   /// These return when they should next be called.
   Instant check_session(Instant now);
@@ -105,6 +110,9 @@ class ReceiverEndpoint {
 
   /// Both exist only for `Attachment::needs_handshake`.
   std::optional<Handshake> handshake_;
+  /// An unanswered handshake whose attachment has ended. An overloaded receiver may have done its
+  /// work for it, so the next attachment continues it.
+  std::optional<Handshake> suspended_handshake_;
   std::unique_ptr<SenderSession> session_;
   /// These describe `session_`.
   Address session_address_;

@@ -22,12 +22,13 @@ class ResponseTimeout {
     // The receiver may only have been paused.
     expiry_time_ = now + 2 * minimum_;
   }
-  void add_expired_handshake(Instant start_time, std::optional<std::uint64_t> client_id) {
+  void add_expired_handshake(Instant now, Instant start_time,
+                             std::optional<std::uint64_t> client_id) {
     minimum_ = {};
     std::erase_if(expired_handshakes_, [&](const ExpiredHandshake& handshake) {
-      return handshake.start_time + kMaxTimeout < start_time;
+      return handshake.expiry_time + kMaxTimeout < now || handshake.client_id == client_id;
     });
-    expired_handshakes_.push_back({start_time, client_id});
+    expired_handshakes_.push_back({start_time, now, client_id});
   }
   /// Returns whether the handshake packet `datagram` answers an expired handshake.
   bool handle_late_answer(Instant now, const Datagram& datagram) {
@@ -48,6 +49,7 @@ class ResponseTimeout {
 
   struct ExpiredHandshake {
     Instant start_time;
+    Instant expiry_time;
     std::optional<std::uint64_t> client_id;
   };
 

@@ -10,6 +10,9 @@ constexpr double kProbeSize = 100;
 constexpr double kExchangeSize = 220;
 /// Covers the probes of all paths that follow a lost keep-alive, and their replies.
 constexpr double kMaxLevel = 3000;
+/// An exchange for eight lanes, and the interval at which their session notices a failure in time.
+constexpr double kLanesExchangeSize = 350;
+constexpr Duration kMaxLanesInterval = 6s;
 /// Few NATs forget a UDP binding in less than 30 s.
 constexpr Duration kMaxBindingInterval = 25s;
 
@@ -57,13 +60,19 @@ Duration KeepAlive::update_allowance(Instant now) {
   }
   const double rate = budget_.get_rate(now, role_ == PathRole::backup, get_weight(role_));
   const Duration interval = allowance_.update_level(now, rate);
-  // These two repay a burst over several intervals.
+  // The bounds let a path repay a burst over several intervals.
   if (role_ == PathRole::dead) {
     return std::min(interval, from_seconds(kProbeSize / rate));
   }
-  const bool keeps_binding =
-      role_ == PathRole::main && kExchangeSize < rate * to_seconds(kMaxBindingInterval);
-  return keeps_binding ? std::min(interval, kMaxBindingInterval) : interval;
+  if (role_ != PathRole::main) {
+    return interval;
+  }
+  if (kLanesExchangeSize < rate * to_seconds(kMaxLanesInterval)) {
+    return std::min(interval, kMaxLanesInterval);
+  }
+  return kExchangeSize < rate * to_seconds(kMaxBindingInterval)
+             ? std::min(interval, kMaxBindingInterval)
+             : interval;
 }
 
 void KeepAlive::set_role(Instant now, PathRole role) {
