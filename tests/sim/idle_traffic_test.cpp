@@ -19,8 +19,8 @@ TEST_P(IdleGroupSizeTest, GatewayWithABackupStaysWithinTheBudget) {
   expect_traffic_within_budget(10min);
   EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), 0U);
   EXPECT_EQ(get_receiver().get_event_count(EventKind::disconnected), 0U);
-  for (const PathStatistics& path :
-       get_receiver().get_host().collect_statistics(true).connections.at(0).paths) {
+  const ReceiverStatistics statistics = get_receiver().get_host().collect_statistics(true);
+  for (const PathStatistics& path : statistics.connections.at(0).paths) {
     EXPECT_TRUE(path.usable);
   }
 }

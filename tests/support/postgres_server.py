@@ -19,10 +19,14 @@ HOST = PRIVATE_ADDRESS.partition(":")[0]
 PORT = 7532
 URL = f"postgres://test@{HOST}:{PORT}/postgres?sslmode=disable"
 JDBC_URL = f"jdbc:postgresql://{HOST}:{PORT}/postgres?user=test"
+# The server hangs at its start if a sanitizer's runtime is preloaded.
+ENVIRONMENT = {name: value for name, value in os.environ.items() if name != "LD_PRELOAD"}
 
 
 def query_rows(statement: str) -> list[list[str]]:
-    output = subprocess.check_output(["psql", "-XAtq", "-F", "\t", "-c", statement, URL], text=True)
+    output = subprocess.check_output(
+        ["psql", "-XAtq", "-F", "\t", "-c", statement, URL], env=ENVIRONMENT, text=True
+    )
     return [line.split("\t") for line in output.splitlines()]
 
 
@@ -36,6 +40,7 @@ def run_server() -> Iterator[None]:
         subprocess.run(
             [PROGRAM_DIRECTORY / "initdb", "--pgdata=data", "--wal-segsize=1", *options],
             cwd=directory,
+            env=ENVIRONMENT,
             user=SERVER_USER,
             stdout=subprocess.DEVNULL,
             check=True,
@@ -43,9 +48,13 @@ def run_server() -> Iterator[None]:
         options = [f"--listen_addresses={HOST}", f"--port={PORT}", "--unix_socket_directories="]
         options += ["--fsync=off", "--log_min_messages=panic"]
         command = ["setpriv", "--pdeathsig=QUIT", PROGRAM_DIRECTORY / "postgres", "-D", "data"]
-        with subprocess.Popen([*command, *options], cwd=directory, user=SERVER_USER) as server:
+        with subprocess.Popen(
+            [*command, *options], cwd=directory, env=ENVIRONMENT, user=SERVER_USER
+        ) as server:
             try:
-                wait_until(lambda: subprocess.call(["pg_isready", "-q", "-d", URL]) == 0)
+                wait_until(
+                    lambda: subprocess.call(["pg_isready", "-q", "-d", URL], env=ENVIRONMENT) == 0
+                )
                 yield
             finally:
                 server.send_signal(signal.SIGQUIT)
