@@ -30,7 +30,6 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| Unnamed outboxes that share only the urgent lane | The newer outbox opens the older's urgent lane as its own, so `list_related_outboxes` finds a common member. Of 8 alternating starts, 7 had a report, against 1 without an urgent message. Untried: ignoring the other outbox on that lane, which also skips the tag row that flags its own resubmissions. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 

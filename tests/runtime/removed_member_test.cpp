@@ -136,8 +136,10 @@ class UnnamedOutboxesTest : public RemovedMemberTest {
     // A member connects once every connection of the group has had its reply.
     wait_for_connections(sender);
     if (sends_messages_) {
-      unwrap_result(last.send(make_payload(tag_, 100), {.tag = tag_}));
-      receive_message(*receivers_.at(members.back())).consume();
+      unwrap_result(last.send(make_payload(tag_, 100), {.tag = tag_, .priority = priority_}));
+      Message message = receive_message(*receivers_.at(members.back()));
+      was_flagged_ = message.redelivered();
+      message.consume();
       expect_delivered(sender, 1);
     }
     std::set<std::string> names;
@@ -155,6 +157,8 @@ class UnnamedOutboxesTest : public RemovedMemberTest {
 
   /// A message would wait behind the `receipts_lost` of a restore.
   bool sends_messages_ = true;
+  Priority priority_ = Priority::normal;
+  bool was_flagged_ = false;
   std::uint64_t tag_ = 0;
   Receiver third_ = open_receiver({.credentials = issue_credentials("c.test"), .receipts = store_});
   std::map<std::string, Receiver*> receivers_{
@@ -169,6 +173,26 @@ TEST_F(UnnamedOutboxesTest, ProgramsWithoutACommonMemberHaveOneReport) {
     run_program("older", {"a.test"});
     run_program("newer", {"b.test"});
   }
+}
+
+TEST_F(UnnamedOutboxesTest, UrgentLaneIsACommonMemberOnlyOnceBothProgramsHaveUsedIt) {
+  priority_ = Priority::high;
+  run_program("older", {"a.test"});
+  priority_ = Priority::normal;
+  run_program("newer", {"b.test"}, {"b.test"});
+  for (int round = 0; round < 2; ++round) {
+    priority_ = Priority::high;
+    run_program("older", {"a.test"});
+    priority_ = Priority::normal;
+    run_program("newer", {"b.test"});
+  }
+  // Both send one tag. It is above the reported ones, so only the store can flag it.
+  priority_ = Priority::high;
+  tag_ = 1'000'000;
+  run_program("older", {"a.test"});
+  tag_ = 1'000'000;
+  run_program("newer", {"b.test"});
+  EXPECT_TRUE(was_flagged_);
 }
 
 TEST_F(UnnamedOutboxesTest, NewMemberOfAnotherProgramRaisesNoReport) {

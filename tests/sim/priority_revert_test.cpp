@@ -10,9 +10,14 @@ TEST_P(PriorityRevertTest, LaneContinuesTheStreamOfTheDiscardedRunAndReportsIt) 
   original_.priority = Priority::high;
   send_one_by_one(11, 3);
   revert_sender();
+  // The random source advances, and no attach opens the lane.
+  is_link_up_ = false;
+  run_for(15s);
+  is_link_up_ = true;
   sending_->priority = Priority::high;
   sending_->send_messages(101, 2);
   EXPECT_EQ(sending_->ids.at(101), original_.ids.at(11));
+  run_for(10s);
   expect_delivered(101, 2);
   EXPECT_GE(sending_->sender_events[EventKind::outbox_behind], 1U);
 }

@@ -89,6 +89,7 @@ class AttachHistory {
   void store_group_record(Instant now, std::vector<std::byte> record);
   /// See AttachRequest::is_group_assumed.
   void mark_group_assumed() { is_group_assumed_ = true; }
+  void confirm_group() { is_group_assumed_ = false; }
   /// Returns whether this start or an earlier one has had a reply.
   bool has_attached() const { return state_.owner_token.has_value(); }
   /// For a connection with an assumed group, returns the highest tag that the outbox has lacked.
