@@ -7,7 +7,7 @@ that uses only a few members loads them unevenly, and eight connections on one s
 
 ## Failover
 
-A lane is an ordinary connection whose receivers can be replaced, so both kinds of group share all failover code. Three things differ.
+A lane is an ordinary connection whose receivers can be replaced, so both kinds of group share all failover code. Four things differ.
 
 - **Who searches while no member answers.** The first design let lane 0 rotate through the members while the others waited. After an outage of the uplink, all
   gateways would then be at the same position of their rotations, possibly at the seeds. Now each lane keeps trying its preferred member, as a fixed group's
@@ -16,6 +16,10 @@ A lane is an ordinary connection whose receivers can be replaced, so both kinds 
   every 125 ms. Only lane 0 now probes, and it waits 5 s if the standby reports the same failure. `LanesFindTheOnlyMemberThatReachesTheDatabase` shows the price.
 - **Leaving a draining member.** The lane asks each better candidate. At first every refusal doubled the backoff, and one of 2,000 random worlds, with three bad entries,
   had a lane at a draining member after 10 minutes. Only a whole round backs off now.
+- **An unlisted member.** At first it was a candidate only of the lanes that it had. After a restore of the database with an older list, two lanes of a gateway
+  kept trying their dead preferred member for 13.5 s on real sockets, while the other six delivered there. With an empty list and dead seeds, that wait had no end.
+  The group also gave up its store when all other candidates had another. Such a member is now a last candidate of all lanes, for as long as one of them uses it.
+  Keeping it for as long as it has a session was not built, because the standby session would then keep a removed member for ever.
 
 ## Placement
 

@@ -272,6 +272,30 @@ TEST_F(LaneTest, LanesStayAtAnUnlistedMemberWhileNoCandidateWorks) {
   EXPECT_THAT(list_owners(), Each(0U));
 }
 
+TEST_F(LaneTest, LanesOfADeadMemberMoveToTheUnlistedOwnerOfOtherLanes) {
+  config_.scenario.aggregators.link_bits_per_second = 100e6;
+  start_with_members({1, 2});
+  spread_lanes();
+  const std::uint32_t dead = list_owners().front();
+  const std::uint32_t survivor = 1 + 2 - dead;
+  world_->kill_receiver(0);
+  remove_member(1);
+  remove_member(2);
+  run_load(3s);
+  world_->kill_receiver(dead);
+  run_load(3s);
+  EXPECT_THAT(list_owners(), Each(survivor));
+  EXPECT_LT(get_max_latency(), 300ms);
+
+  // Without lanes, it is no candidate and no standby.
+  world_->start_receiver(0);
+  world_->start_receiver(dead);
+  world_->run_for(20s);
+  EXPECT_THAT(list_owners(), Each(0U));
+  EXPECT_EQ(count_sessions(), 1U);
+  expect_all_delivered_once(1s);
+}
+
 TEST_F(LaneTest, PreferredMemberWithAnotherStoreGetsNoAttach) {
   config_.foreign_store_receiver = 1;
   start_with_members({1});

@@ -15,6 +15,9 @@ LaneSet::LaneSet(Instant now, SenderContext& context, EndpointTable& endpoints,
       width_(config.lane_count),
       standby_(first_lane, context.random) {
   PW_CHECK(context.resolver != nullptr);
+  for (const ResolvedReceiver& seed : config.members) {
+    seed_endpoints_.push_back(&endpoints.find_or_create_endpoint(seed));
+  }
   if (Result<MemberList> list = decode_member_list(stored_list)) {
     list_ = std::move(*list);
   }
@@ -55,6 +58,25 @@ void LaneSet::resolve_members() {
   }
 }
 
+bool LaneSet::update_unlisted_endpoints() {
+  const auto get_endpoint = [](const SenderConnection* connection) {
+    return &connection->get_current_endpoint();
+  };
+  bool has_changed = std::erase_if(unlisted_endpoints_, [&](const ReceiverEndpoint* endpoint) {
+                       return std::ranges::count(connections_, endpoint, get_endpoint) == 0;
+                     }) != 0;
+  for (const SenderConnection* connection : connections_) {
+    ReceiverEndpoint* endpoint = get_endpoint(connection);
+    if (std::ranges::count(member_endpoints_, endpoint) == 0 &&
+        std::ranges::count(seed_endpoints_, endpoint) == 0 &&
+        std::ranges::count(unlisted_endpoints_, endpoint) == 0) {
+      unlisted_endpoints_.push_back(endpoint);
+      has_changed = true;
+    }
+  }
+  return has_changed;
+}
+
 void LaneSet::rank_candidates(Instant now) {
   std::vector<GroupMember> seeds;
   for (const ResolvedReceiver& seed : config_.members) {
@@ -77,8 +99,9 @@ void LaneSet::rank_candidates(Instant now) {
     }
     // A stored list may name only members that are gone.
     for (const std::size_t index : seed_rankings[slot]) {
-      add_candidate(&endpoints_.find_or_create_endpoint(config_.members[index]));
+      add_candidate(seed_endpoints_[index]);
     }
+    std::ranges::for_each(unlisted_endpoints_, add_candidate);
   }
   store_.set_members(rankings_.front().endpoints);
   for (std::size_t index = 0; index < connections_.size(); ++index) {
@@ -158,9 +181,10 @@ Instant LaneSet::update_state(Instant now, bool is_full_poll) {
   const bool has_new_list = std::exchange(has_new_list_, false);
   if (has_new_list) {
     resolve_members();
-    has_applied_list_ = true;
   }
-  if (has_new_list || has_new_width) {
+  const bool has_new_candidates = update_unlisted_endpoints() || has_new_list;
+  has_applied_list_ |= has_new_candidates;
+  if (has_new_candidates || has_new_width) {
     rank_candidates(now);
   }
   // A new list reaches all senders at once, so their moves keep the random delay.
@@ -169,7 +193,7 @@ Instant LaneSet::update_state(Instant now, bool is_full_poll) {
       connection->allow_return(now);
     }
   }
-  deadline_ = defer_attaches() || has_new_list || has_new_width ? now : update_standby(now);
+  deadline_ = defer_attaches() || has_new_candidates || has_new_width ? now : update_standby(now);
   return deadline_;
 }
 

@@ -35,6 +35,8 @@ class LaneSet final : public MemberListObserver {
  private:
   /// Fills `members_` and `member_endpoints_` from `list_`.
   void resolve_members();
+  /// Returns whether `unlisted_endpoints_` has changed.
+  bool update_unlisted_endpoints();
   /// Fills `rankings_`, and passes them to the connections and to `store_`.
   void rank_candidates(Instant now);
   void set_candidates(Instant now, std::size_t connection_index);
@@ -56,6 +58,9 @@ class LaneSet final : public MemberListObserver {
   /// The members of `list_` whose names and addresses are well-formed, and their endpoints.
   std::vector<GroupMember> members_;
   std::vector<ReceiverEndpoint*> member_endpoints_;
+  std::vector<ReceiverEndpoint*> seed_endpoints_;
+  /// The other endpoints that a connection still uses. They are the last candidates of all.
+  std::vector<ReceiverEndpoint*> unlisted_endpoints_;
   LaneWidth width_;
   /// The highest that the lanes' members have last reported.
   std::uint64_t link_rate_ = UINT64_MAX;
