@@ -56,6 +56,9 @@ that a gateway opens while the store is down. There are three rules now:
    database would have cost every gateway up to a minute more. The pause alone would grow without bound, and the budget alone would slow short failures.
 3. A session without connections does not probe its backups in its first 10 s.
 
+On an unused backup, that pause is a sixteenth, and applies only while messages wait. At first only those of the handshake's own connections counted. A lane that waited
+for the attach of lane 0, or for the standby session, was then held to the idle budget: over 60 s in fault seed 731471. Now the messages of every detached connection count.
+
 Simulated with the budget of 259 MB and without lanes, MB in 30 days, at the rate of the stated period (`BackupUplinkTest`, `LongFailureTest`):
 
 | Failure | Backup, from 30 s to 5.5 min | All uplinks, from 20 to 25 min | All uplinks, in the fourth hour |

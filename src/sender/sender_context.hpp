@@ -67,6 +67,9 @@ struct SenderContext {
   /// sender's own timers ran.
   PauseTracker reply_delays;
   HandshakeSlots handshake_slots;
+  /// Whether a connection that is not attached has messages. They may depend on any handshake, such
+  /// as that of lane 0 or of a StandbySession.
+  bool has_detached_messages = false;
   IdleBudget idle_budget;
   HandshakeQueue handshake_queue{false};
   HandshakeQueue backup_handshake_queue{true};

@@ -296,6 +296,33 @@ TEST_F(LaneTest, LanesOfADeadMemberMoveToTheUnlistedOwnerOfOtherLanes) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(LaneTest, MessageOfADeferredLaneLetsLaneZeroRetryOnABackupUplink) {
+  config_.scenario.gateways[0].paths[0].backup = true;
+  world_.emplace(config_);
+  // The refused handshakes use up the idle budget.
+  get_store().set_faults({.refusal = 1});
+  world_->run_for(30s);
+  get_store().set_faults({});
+  get_sender().send_message({.size = 1000, .aggregator = 1});
+  expect_all_delivered_once(10s);
+}
+
+TEST_F(LaneTest, WaitingMessageLetsTheStandbySessionRetryOnABackupUplink) {
+  config_.scenario.gateways[0].paths.emplace_back(make_path(60ms, 10)).backup = true;
+  add_event(lab::EventKind::cut_path, 11s, 10min);
+  start_with_members({0, 1, 2});
+  const std::uint32_t preferred = list_owners().front();
+  for (const std::uint32_t index : {0U, 1U, 2U}) {
+    world_->kill_receiver(index);
+  }
+  get_sender().send_message({.size = 1000});
+  world_->run_for(1min);
+  world_->start_receiver((preferred + 1) % 3);
+  expect_all_delivered_once(20s);
+  world_->start_receiver((preferred + 2) % 3);
+  world_->start_receiver(preferred);
+}
+
 TEST_F(LaneTest, PreferredMemberWithAnotherStoreGetsNoAttach) {
   config_.foreign_store_receiver = 1;
   start_with_members({1});

@@ -66,7 +66,7 @@ void HandshakeLimiter::clear_failures() {
 Duration HandshakeLimiter::get_pause(Instant now, const Route& route) const {
   const Duration length = now - failure_time_;
   if (is_unused_backup(route)) {
-    return has_messages_ ? length / kBackupPauseDivisor : Duration::max();
+    return context_.has_detached_messages ? length / kBackupPauseDivisor : Duration::max();
   }
   // After a refusal, `begin_handshake` has applied the pause.
   return was_refused_ ? Duration() : length / kPauseDivisor;

@@ -20,8 +20,6 @@ class HandshakeLimiter final : public RoutePolicy {
   void record_failure(Instant now, const Error& error);
   /// An attach has succeeded, or new addresses, uplinks or credentials may let one succeed.
   void clear_failures();
-  /// Takes whether messages wait for the handshake.
-  void set_has_messages(bool has_messages) { has_messages_ = has_messages; }
   /// Takes whether the other uplinks had failed when the session last heard from the receiver.
   void set_uses_backups(bool uses_backups) { uses_backups_ = uses_backups; }
 
@@ -47,7 +45,6 @@ class HandshakeLimiter final : public RoutePolicy {
   std::map<Route, Instant> probe_times_;
   bool was_refused_ = false;
   bool uses_backups_ = false;
-  bool has_messages_ = false;
 };
 
 }  // namespace pullwire

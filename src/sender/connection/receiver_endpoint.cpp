@@ -497,10 +497,6 @@ Instant ReceiverEndpoint::poll_transmit(Instant now, TransmitQueue& output) {
     deadline = start_handshake(now, *attachments_.front());
   }
   if (handshake_) {
-    handshake_limiter_.set_has_messages(
-        std::ranges::any_of(attachments_, [](const Attachment* attachment) {
-          return attachment->ledger != nullptr && attachment->ledger->count_pending_messages() != 0;
-        }));
     deadline = std::min(deadline, handshake_->client->poll_transmit(now, output));
     if (auto result = handshake_->client->take_result()) {
       finish_handshake(now, std::move(*result));
