@@ -47,6 +47,11 @@ A member does not add itself again while it runs, because it cannot tell a resto
 The number of a shard's ownerships was the first choice, and is wrong: a receiver keeps the ownership of an offline gateway for 24 hours, so a drain would never end. Members report their attached connections.
 `drained` is not inferred from the age of a report, which would depend on two clocks.
 
+An independent check found three ways in which a member that carried messages was `drained`: it had never reported, a second receiver with its certificate overwrote its rows,
+and the rows of an earlier start with a clock that was ahead hid the current ones. `drained` now needs a report, each start has its own rows, and the reader adds them all.
+A receiver deletes those of another start once they are 30 s from its own clock, so a killed receiver's connections count for up to 40 s too long.
+Requiring a row of every shard was tried and dropped, because a shard without sessions does not read the list, and so never reports for a member that has not joined.
+
 ## Reports
 
 | Option | Why not |
@@ -57,7 +62,10 @@ The number of a shard's ownerships was the first choice, and is wrong: a receive
 | **The gateway reports once for each store, and the member stores what arrives** | Chosen. The member has only a queue. |
 
 Reports carry ages, so a gateway's clock does not matter. Two members' writes of one row are ordered by their own clocks. A report number would not do, because a reverted gateway repeats its numbers.
-A stored time in the writer's future is replaced, so a member with a wrong clock blocks nothing.
+A stored time in the writer's future is replaced, so a member with a wrong clock blocks nothing. One that is over 150 s in the reader's future counts as offline.
+
+A report first covered only the open connections that had attached to the store, or belonged to such a group. A backlog for a receiver that had never answered, or for a name that the application did not
+open again, was then shown as 0. A connection without a store id now counts for every store, which can overstate a backlog but never hides one.
 
 A report is not acknowledged. An outbox counts as offline after 150 s, in which four reports may be lost. If the report of a close is lost, the previous one stands.
 

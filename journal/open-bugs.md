@@ -8,6 +8,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | Test | Found by | Cause, and any attempt |
 | --- | --- | --- |
 | `test_full_spool_never_drains` | Tester, command fixes | A safe removal needs a free name. [A reserve](bugs/full-spool-never-drains.md) covers a disk that fills during the run. Truncating a delivered file lost data, and was undone. |
+| None: a group name that is not UTF-8 breaks the fleet's metrics | Tester, fleet | The name becomes a label as it is. `pullwire group add --group $'\xff'` makes `promtool check metrics` fail. Gateways cannot set it. |
 | None: a member hangs soon after an outage of the database | Tester, group faults | Every member's peak wait holds for four times the outage, so none offers a shorter wait. Simulated: a pause of 8 s, and `stall_consumer` 8 s after its end, cost 17 s. The peaks also keep the catch-up from moving connections. |
 | None: a member pauses while the database is slow for all | Tester, late fixes | Not traced. With four members and a proxy that delays each request by 120 ms, a pause of 3 s left one member with up to 73% of the messages. The longest wait was 6.2 and 6.8 s in two runs, 2.5 s without the pause, and 4.5 s in release 0.2.0 (one run each). |
 | None: a gateway's owner and standby both lose the database | Tester, lanes | That looks like an outage for all, in which [probes are sparing](lanes.md#failover). With four of five members cut off, one of five gateways waited 26 s on real sockets. `LanesFindTheOnlyMemberThatReachesTheDatabase` allows 30 s. |

@@ -19,11 +19,12 @@ struct MemberStatus {
   /// A running member reports within about a second of a change, and otherwise every 10 s.
   /// Empty if it has never reported.
   std::optional<SystemTime> report_time;
-  /// The connections and lanes that were attached to it at `report_time`.
+  /// The connections and lanes that were attached to it at `report_time`, over all receivers with
+  /// its certificate. Those of a killed receiver count for up to 40 s after another has started.
   std::uint64_t connection_count = 0;
 
-  /// Whether it is draining and carries nothing, so that it can be stopped.
-  bool is_drained() const { return member.weight == 0 && connection_count == 0; }
+  /// Whether it is draining and has reported that it carries nothing, so that it can be stopped.
+  bool is_drained() const { return member.weight == 0 && report_time && connection_count == 0; }
 };
 
 /// Returns the members of all groups, ascending by group name and member name.

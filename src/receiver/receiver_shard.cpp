@@ -349,12 +349,13 @@ void ReceiverShard::set_audit_sink(AuditSink* audit) {
   context_->audit = audit;
 }
 
-void ReceiverShard::enable_fleet_reports(std::string receiver_name, bool has_joined,
+void ReceiverShard::enable_fleet_reports(std::string receiver_name, WallTime start_time,
+                                         bool has_joined,
                                          std::function<WallTime()> read_wall_clock) {
-  context_->fleet_writer.emplace(FleetConfig{std::move(receiver_name), context_->shard_index,
-                                             context_->budget.get_config().shard_count, has_joined,
-                                             std::move(read_wall_clock)},
-                                 context_->member_lists);
+  context_->fleet_writer.emplace(
+      FleetConfig{std::move(receiver_name), start_time, context_->shard_index, has_joined,
+                  std::move(read_wall_clock)},
+      context_->member_lists);
 }
 
 void ReceiverShard::set_suspended_time(Duration suspended_time) {

@@ -65,9 +65,9 @@ class ReceiverShard {
   /// See `DeliveryQueue::set_suspended_time`.
   void set_suspended_time(Duration suspended_time);
   void set_audit_sink(AuditSink* audit);
-  /// For a shared store: from now on it stores the senders' reports, and its own load. `has_joined`
-  /// is as in FleetConfig.
-  void enable_fleet_reports(std::string receiver_name, bool has_joined,
+  /// For a shared store: from now on it stores the senders' reports, and its own load. The
+  /// parameters are as in FleetConfig.
+  void enable_fleet_reports(std::string receiver_name, WallTime start_time, bool has_joined,
                             std::function<WallTime()> read_wall_clock);
 
   /// Returns, once, whether the delivery queue may have gained a message.

@@ -1,6 +1,7 @@
 #include "sender/gateway_reporter.hpp"
 
 #include "pullwire/c/common.h"
+#include "sender/messages/outbox_scheduler.hpp"
 
 namespace pullwire {
 
@@ -10,15 +11,27 @@ GatewayReport GatewayReporter::make_report(Instant now, Connections connections,
                        .certificate_expiry_time = static_cast<std::uint64_t>(
                            std::max<std::int64_t>(read_certificate_expiry_(), 0))};
   const std::string& group_name = carrier.get_history().get_group_name();
+  // A connection that has never attached has no store id, and counts for every store.
+  const auto may_use_store = [&](const std::optional<UniqueId>& store_id) {
+    return !store_id || store_id == carrier.get_ledger().get_store_id();
+  };
+  const auto add_backlog = [&](const BacklogReport& backlog) {
+    report.pending_message_count += backlog.message_count;
+    report.pending_byte_count += backlog.byte_count;
+    report.oldest_age = std::max(report.oldest_age, backlog.oldest_age);
+  };
+  for (const ConnectionStatistics& unconnected : outbox_.list_unconnected_names(now)) {
+    if (may_use_store(outbox_.get_unconnected().at(unconnected.peer_name).receipt_store_id)) {
+      add_backlog({.message_count = unconnected.pending_messages,
+                   .byte_count = unconnected.pending_bytes,
+                   .oldest_age = unconnected.oldest_unconfirmed_age});
+    }
+  }
   for (const auto& connection : connections) {
     const MessageLedger& ledger = connection->get_ledger();
-    // A lane that has never attached has no store id yet.
-    if (ledger.get_store_id() == carrier.get_ledger().get_store_id() ||
+    if (may_use_store(ledger.get_store_id()) ||
         (!group_name.empty() && connection->get_history().get_group_name() == group_name)) {
-      const BacklogReport backlog = ledger.get_backlog_meter().make_report(now);
-      report.pending_message_count += backlog.message_count;
-      report.pending_byte_count += backlog.byte_count;
-      report.oldest_age = std::max(report.oldest_age, backlog.oldest_age);
+      add_backlog(ledger.get_backlog_meter().make_report(now));
       report.last_stored_tag = std::max(report.last_stored_tag, ledger.get_last_stored_tag());
     }
   }

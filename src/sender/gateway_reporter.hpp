@@ -9,6 +9,8 @@
 
 namespace pullwire {
 
+class OutboxScheduler;
+
 /// One report covers all connections of a store, and travels on the first that is attached. So a
 /// store gets one row per outbox, however many lanes and members the sender has. The reporter has
 /// no timer: an idle sender reports when it wakes for a keep-alive.
@@ -16,8 +18,9 @@ class GatewayReporter {
  public:
   using Connections = std::span<const std::unique_ptr<SenderConnection>>;
 
-  explicit GatewayReporter(std::function<std::int64_t()> read_certificate_expiry)
-      : read_certificate_expiry_(std::move(read_certificate_expiry)) {}
+  GatewayReporter(const OutboxScheduler& outbox,
+                  std::function<std::int64_t()> read_certificate_expiry)
+      : outbox_(outbox), read_certificate_expiry_(std::move(read_certificate_expiry)) {}
 
   /// Gives the reports that are due to the attached connections. Call it in a full poll, before the
   /// sessions transmit. With `is_final`, all are due.
@@ -32,6 +35,7 @@ class GatewayReporter {
 
   GatewayReport make_report(Instant now, Connections connections, SenderConnection& carrier) const;
 
+  const OutboxScheduler& outbox_;
   std::function<std::int64_t()> read_certificate_expiry_;
   /// By store id.
   std::map<UniqueId, StoreState> stores_;

@@ -192,17 +192,53 @@ class GroupCommandTest(FleetCase):
         self.assertEqual(self.run_on_database("group", "list")[0]["state"], "draining")
         self.assertEqual(self.run_on_database("group", "add", "agg")[0]["state"], "active")
 
+    def test_drain_fails_for_a_member_that_has_never_reported(self) -> None:
+        pullwire.add_group_member(sql.open_receipt_store(self.database), "ledger", "a", ["a:1"])
+        errors = self.run_on_database("group", "drain", "a", "--wait=100ms", status=1)
+        self.assertIn("it has never reported", errors[0]["message"])
+        self.assertEqual(self.run_on_database("group", "list")[0]["state"], "draining")
+
+    def test_connections_of_receivers_with_one_certificate_are_added(self) -> None:
+        for sender_name in ("gw1", "gw2"):
+            member = self.open_member("agg")
+            self.open_sender(sender_name).connect("agg", member.receiver.get_addresses())
+        wait_until(lambda: self.count_connections() == {"agg": 2})
+
     def test_library_calls_edit_the_list(self) -> None:
         store = sql.open_receipt_store(self.database)
-        pullwire.add_group_member(store, "ledger", "a", ["a:1"])
-        pullwire.drain_group_member(store, "ledger", "a")
-        self.assertTrue(pullwire.list_group_members(store)[0].drained)
-        pullwire.remove_group_member(store, "ledger", "a")
+        pullwire.add_group_member(store, "ledger", "agg", ["a:1"])
+        pullwire.drain_group_member(store, "ledger", "agg")
+        status = pullwire.list_group_members(store)[0]
+        self.assertEqual((status.weight, status.report_time, status.drained), (0, None, False))
+        self.open_member("agg")
+        wait_until(lambda: pullwire.list_group_members(store)[0].drained)
+        pullwire.remove_group_member(store, "ledger", "agg")
         self.assertEqual(pullwire.list_group_members(store), [])
         with self.assertRaisesRegex(pullwire.Error, 'has no member "a"'):
             pullwire.drain_group_member(store, "ledger", "a")
         with self.assertRaisesRegex(TypeError, "member must be a MemberOptions"):
             self.open_receiver(member="ledger")
+
+
+class StuckBacklogTest(FleetCase):
+    def check_backlog_is_reported(self, is_connected: bool) -> None:
+        """The receiver of the backlog has never answered; another connection carries the report."""
+        sender = self.open_sender(outbox=self.directory / "outbox")
+        sender.connect("absent", [self.address]).send(b"x" * 100, tag=1)
+        if not is_connected:
+            self.close_endpoint(sender)
+            sender = self.open_sender(outbox=self.directory / "outbox")
+        sender.connect("agg", self.open_member("agg").receiver.get_addresses())
+        store = sql.open_receipt_store(self.database)
+        (status,) = wait_until(lambda: pullwire.list_gateways(store))
+        self.assertEqual((status.pending_messages, status.pending_bytes), (1, 100))
+        self.assertIsNotNone(status.oldest_acceptance_time)
+
+    def test_connection_that_has_never_attached_counts(self) -> None:
+        self.check_backlog_is_reported(is_connected=True)
+
+    def test_connection_that_was_not_opened_again_counts(self) -> None:
+        self.check_backlog_is_reported(is_connected=False)
 
 
 class FleetCommandTest(FleetCase):

@@ -100,6 +100,15 @@ TEST_F(FleetTest, AListIsSentOnlyWhileTheGatewayLacksIt) {
   EXPECT_LT(measure_received_bytes(5s), kListSize);
 }
 
+TEST_F(FleetTest, AMemberWhoseAddressHasNoHostCostsNoMessage) {
+  config_.deployment.uses_tcp = true;
+  start_gateways(2);
+  ASSERT_TRUE(add_group_member(get_store(), lab::kGroupName, {"absent", {"192.0.2.1:7400"}, 1000}));
+  world_->run_for(10s);
+  send_messages(0, 20, 1000);
+  expect_all_delivered_once(10s);
+}
+
 TEST_F(FleetTest, AnAttachBringsTheListOfThatMoment) {
   start_gateways(1);
   world_->close_sender(0);

@@ -1,7 +1,7 @@
 // The rows in which a store keeps the reports of its senders.
 #include <fmt/core.h>
 
-#include "store/fleet/fleet_reports.hpp"
+#include "receiver/fleet/fleet_writer.hpp"
 #include "tests/store/store_backends.hpp"
 
 namespace pullwire {
@@ -33,6 +33,19 @@ class FleetReportTest : public StoreTest<Backend> {
 
   void write_update(const GatewayUpdate& update) {
     write_updates(update.row.contact_time - kStartTime, {update});
+  }
+
+  /// Writes a load of the member "agg", and returns its status with a weight of 0.
+  MemberStatus write_load(Duration start_time, Duration time, std::uint32_t shard_index,
+                          std::uint64_t connection_count) {
+    require_success(add_group_member(*this->store_, "ledger", {"agg", {"agg:1"}, 0}));
+    const FleetOperation operation{
+        .time = kStartTime + time,
+        .receiver_name = "agg",
+        .shard_index = shard_index,
+        .load = MemberLoadRow{kStartTime + start_time, kStartTime + time, connection_count}};
+    require_value(write_fleet_reports(*this->store_, {&operation, 1}));
+    return require_value(list_group_members(*this->store_)).at(0);
   }
 
   std::vector<GatewayStatus> list_statuses(Duration time) {
@@ -76,6 +89,32 @@ TYPED_TEST(FleetReportTest, AClockThatIsAheadBlocksNoReport) {
   this->write_update(this->make_update("gw", "a", 24h, {.last_stored_tag = 1}));
   this->write_update(this->make_update("gw", "a", 10s, {.last_stored_tag = 2}));
   EXPECT_EQ(this->list_statuses(10s).at(0).last_stored_tag, 2U);
+}
+
+TYPED_TEST(FleetReportTest, AReportFromTheFutureDoesNotKeepAGatewayOnline) {
+  this->write_update(this->make_update("near", "a", 1min));
+  this->write_update(this->make_update("far", "a", 24h));
+  EXPECT_THAT(this->list_outboxes(0s), ElementsAre("far/a offline 0", "near/a online 0"));
+}
+
+TYPED_TEST(FleetReportTest, AReceiverKeepsTheOldLoadsOfItsOwnShards) {
+  this->write_load(1ns, 1s, 1, 3);
+  EXPECT_EQ(this->write_load(1ns, 1h, 0, 0).connection_count, 3U);
+}
+
+TYPED_TEST(FleetReportTest, TheLoadOfAnotherReceiverCountsUntilItStopsReporting) {
+  this->write_load(0s, 10s, 0, 3);
+  this->write_load(0s, 20s, 1, 4);
+  EXPECT_EQ(this->write_load(5s, 45s, 0, 1).connection_count, 8U);
+  EXPECT_TRUE(this->write_load(5s, 55s, 0, 0).is_drained());
+}
+
+TYPED_TEST(FleetReportTest, AnEarlierStartWithAClockThatWasAheadHidesNoLoad) {
+  this->write_load(24h, 24h, 0, 0);
+  this->write_load(24h, 24h, 1, 0);
+  const MemberStatus status = this->write_load(0s, 1s, 0, 5);
+  EXPECT_EQ(status.connection_count, 5U);
+  EXPECT_EQ(status.report_time, kStartTime + 1s);
 }
 
 TYPED_TEST(FleetReportTest, AnUnnamedOutboxReplacesOnlyAPredecessorWithNothingToSend) {
@@ -132,6 +171,16 @@ TYPED_TEST(FleetReportTest, ForgetAndPurgeDeleteOnlyTheirSender) {
   EXPECT_THAT(this->list_outboxes(0s), ElementsAre("gw2/a online 0"));
   require_value(purge_receipts(*this->store_, "gw2"));
   EXPECT_THAT(this->list_outboxes(0s), IsEmpty());
+}
+
+TEST(FleetWriterTest, ARepeatedCloseKeepsTheLastWriteDue) {
+  const MemberListCache member_lists;
+  FleetWriter writer({.has_joined = true, .read_wall_clock = [] { return kStartTime; }},
+                     member_lists);
+  writer.begin_close();
+  writer.begin_close();
+  EXPECT_FALSE(writer.is_closed());
+  EXPECT_NE(writer.take_request(Instant(), 1), nullptr);
 }
 
 }  // namespace

@@ -164,6 +164,11 @@ class DrainCommand final : public EditCommand {
       std::this_thread::sleep_for(kPollInterval);
     }
     print_members({status}, output);
+    if (timeout_ && !status.report_time) {
+      throw std::runtime_error(fmt::format(
+          "{} is not known to be drained: it has never reported; remove it if no gateway uses it",
+          member_name));
+    }
     if (timeout_ && !status.is_drained()) {
       throw std::runtime_error(fmt::format(
           "{} is not drained: it has weight {}, and reported {} connections {}", member_name,

@@ -434,8 +434,8 @@ class MemberStatus:
 
     @property
     def drained(self) -> bool:
-        """Whether it is draining and carries nothing, so that it can be stopped."""
-        return self.weight == 0 and self.connection_count == 0
+        """Whether it is draining and has reported that it carries nothing."""
+        return self.weight == 0 and self.report_time is not None and self.connection_count == 0
 
 
 @dataclass(frozen=True)

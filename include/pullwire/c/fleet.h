@@ -16,7 +16,7 @@ typedef struct pullwire_member_status {
   const char* name;
   const char* const* addresses;
   size_t address_count;
-  /* 0 while it is draining. It is drained once `connection_count` is 0 too. */
+  /* 0 while it is draining. It is drained once it has reported a `connection_count` of 0. */
   uint32_t weight;
   uint64_t connection_count;
   /* 0 if it has never reported. */

@@ -1,11 +1,12 @@
 #include "receiver/fleet/fleet_writer.hpp"
 
+#include "store/fleet/member_loads.hpp"
+
 namespace pullwire {
 namespace {
 
 constexpr Duration kWriteInterval = 1s;
 constexpr std::size_t kMaxRowsPerWrite = 1000;
-constexpr Duration kLoadRepeatInterval = 10s;
 
 }  // namespace
 
@@ -32,7 +33,7 @@ void FleetWriter::queue_update(GatewayUpdate update, bool replaces_queued) {
 }
 
 void FleetWriter::begin_close() {
-  is_last_write_due_ = !std::exchange(is_closing_, true);
+  is_last_write_due_ |= !std::exchange(is_closing_, true);
 }
 
 std::optional<MemberLoadRow> FleetWriter::make_due_load(Instant now,
@@ -41,7 +42,7 @@ std::optional<MemberLoadRow> FleetWriter::make_due_load(Instant now,
   const bool is_due = (now >= load_repeat_time_ || connection_count != stored_connection_count_) &&
                       (config_.has_joined || stored_connection_count_ != 0 ||
                        member_lists_.has_member(config_.receiver_name));
-  return is_due ? std::optional(MemberLoadRow{config_.read_wall_clock(), config_.shard_count,
+  return is_due ? std::optional(MemberLoadRow{config_.start_time, config_.read_wall_clock(),
                                               connection_count})
                 : std::nullopt;
 }

@@ -12,8 +12,9 @@ namespace pullwire {
 
 struct FleetConfig {
   std::string receiver_name;
+  /// The same for all shards of the receiver.
+  WallTime start_time;
   std::uint32_t shard_index = 0;
-  std::uint32_t shard_count = 1;
   /// Whether the receiver has joined a group. Otherwise it reports its load only while a member
   /// list that it has read names it.
   bool has_joined = false;
@@ -33,7 +34,7 @@ class FleetWriter {
   /// `connection_count` is the number of connections that are attached to the shard.
   std::unique_ptr<StoreRequest> take_request(Instant now, std::uint64_t connection_count);
 
-  /// Makes one last write due at once, with a load of 0.
+  /// Makes one last write due at once, with a load of 0. Further calls have no effect.
   void begin_close();
   /// Whether that write has ended, or the store fails.
   bool is_closed() const { return has_failed_ || (!is_request_in_flight_ && !is_last_write_due_); }

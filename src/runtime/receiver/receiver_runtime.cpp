@@ -113,9 +113,10 @@ Result<std::unique_ptr<ReceiverRuntime>> ReceiverRuntime::open(ReceiverOptions o
   auto runtime = std::make_unique<ReceiverRuntime>(std::move(options), config,
                                                    std::move(*listeners), partition_count);
   runtime->audit_log_ = std::move(*audit_log);
+  const WallTime start_time = std::chrono::system_clock::now();
   for (std::uint32_t index = 0; store->is_shared() && index < config.shard_count; ++index) {
-    runtime->core_.get_shard(index).enable_fleet_reports(member->name, !group_name.empty(),
-                                                         std::chrono::system_clock::now);
+    runtime->core_.get_shard(index).enable_fleet_reports(
+        member->name, start_time, !group_name.empty(), std::chrono::system_clock::now);
   }
   if (config.socket_buffer < config.link_buffer) {
     runtime->logger_.write_line(

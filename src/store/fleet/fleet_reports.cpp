@@ -1,6 +1,6 @@
 #include "store/fleet/fleet_reports.hpp"
 
-#include "store/receipts/row_cache.hpp"
+#include "store/fleet/member_loads.hpp"
 
 namespace pullwire {
 namespace {
@@ -13,7 +13,8 @@ struct StoredGateway {
 };
 
 bool is_online(const GatewayRow& row, WallTime now) {
-  return !row.report.is_final && now < row.contact_time + kGatewayOfflineTime;
+  // A time far in the future is from a wrong clock, and does not show that the sender still runs.
+  return !row.report.is_final && abs(now - row.contact_time) < kGatewayOfflineTime;
 }
 
 bool is_unnamed(const StoredGateway& gateway) {
@@ -109,13 +110,19 @@ Status apply_operation(const FleetOperation& operation, ReceiptTransaction& tran
   }
   CachedRow* load =
       operation.load
-          ? &cache.request_locked_row(make_load_key(operation.receiver_name, operation.shard_index))
+          ? &cache.request_locked_row(make_load_key(
+                operation.receiver_name, operation.load->start_time, operation.shard_index))
           : nullptr;
   if (Status loaded = cache.load_rows(); !loaded) {
     return loaded;
   }
   if (load != nullptr) {
     load->change_content<MemberLoadRow>() = *operation.load;
+    if (Status deleted =
+            delete_stale_loads(transaction, cache, operation.receiver_name, *operation.load);
+        !deleted) {
+      return deleted;
+    }
   }
   std::map<std::string, std::size_t> new_counts;
   for (std::size_t index = 0; index < rows.size(); ++index) {

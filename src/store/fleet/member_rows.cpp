@@ -1,12 +1,9 @@
 #include "store/fleet/member_rows.hpp"
 
-#include "pullwire/fleet.hpp"
+#include "store/fleet/member_loads.hpp"
 
 namespace pullwire {
 namespace {
-
-/// A receiver has at most this many I/O threads.
-constexpr std::size_t kMaxShardCount = 64;
 
 Result<std::optional<MemberRow>> load_member_row(ReceiptStore& store) {
   std::optional<MemberRow> row;
@@ -18,25 +15,6 @@ Result<std::optional<MemberRow>> load_member_row(ReceiptStore& store) {
         return loaded;
       });
   return status ? Result(std::move(row)) : status.error();
-}
-
-/// `rows` are the member's load rows, ascending by shard index.
-void add_load(const std::vector<StoredRow>& rows, MemberStatus& status) {
-  std::vector<MemberLoadRow> loads;
-  for (const StoredRow& row : rows) {
-    if (const std::optional<RowContent> content = decode_row(row.key, row)) {
-      loads.push_back(std::get<MemberLoadRow>(*content));
-    }
-  }
-  if (loads.empty()) {
-    return;
-  }
-  const MemberLoadRow latest = std::ranges::max(loads, {}, &MemberLoadRow::report_time);
-  status.report_time = latest.report_time;
-  for (const MemberLoadRow& load : loads) {
-    // A row with another count is from an earlier start.
-    status.connection_count += load.shard_count == latest.shard_count ? load.connection_count : 0;
-  }
 }
 
 }  // namespace
@@ -88,8 +66,7 @@ Result<std::vector<MemberStatus>> list_group_members(ReceiptStore& store) {
   for (const GroupList& group : (*row)->groups) {
     for (const GroupMember& member : group.list.members) {
       statuses.push_back({group.group_name, member});
-      ranges.push_back(
-          make_prefix_range(make_sender_key(RowKind::member_load, member.name), kMaxShardCount));
+      ranges.push_back(make_load_range(member.name));
     }
   }
   const auto transaction = store.begin_transaction(TransactionKind::read);

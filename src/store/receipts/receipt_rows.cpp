@@ -140,7 +140,7 @@ void visit_fields(auto& visit, Is<MemberRow> auto& row) {
   visit(row.groups);
 }
 void visit_fields(auto& visit, Is<MemberLoadRow> auto& row) {
-  visit(row.report_time, row.shard_count, row.connection_count);
+  visit(row.start_time, row.report_time, row.connection_count);
 }
 void visit_fields(auto& visit, Is<GatewayRow> auto& row) {
   visit(row.receiver_name, row.first_contact_time, row.contact_time, row.has_durable_outbox,
@@ -431,8 +431,9 @@ std::string make_gateway_key(std::string_view sender_name, std::string_view outb
   return make_key(RowKind::gateway, sender_name, outbox_name);
 }
 
-std::string make_load_key(std::string_view receiver_name, std::uint32_t shard_index) {
-  return make_key(RowKind::member_load, receiver_name, shard_index);
+std::string make_load_key(std::string_view receiver_name, WallTime start_time,
+                          std::uint32_t shard_index) {
+  return make_key(RowKind::member_load, receiver_name, start_time, shard_index);
 }
 
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence) {

@@ -216,9 +216,9 @@ struct MemberRow {
 
 /// What one shard of a listed member carries.
 struct MemberLoadRow {
+  /// Identifies the receiver among those that have, or had, the member's certificate.
+  WallTime start_time;
   WallTime report_time;
-  /// The rows of higher shard indexes are from an earlier start.
-  std::uint32_t shard_count = 0;
   std::uint64_t connection_count = 0;
 };
 
@@ -249,7 +249,8 @@ std::string make_sender_key(RowKind kind, std::string_view sender_name);
 std::string make_stream_key(const StreamId& stream_id);
 std::string make_log_key(const UniqueId& log_id);
 std::string make_gateway_key(std::string_view sender_name, std::string_view outbox_name);
-std::string make_load_key(std::string_view receiver_name, std::uint32_t shard_index);
+std::string make_load_key(std::string_view receiver_name, WallTime start_time,
+                          std::uint32_t shard_index);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// The keys of one stream sort by `end_sequence`.
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);

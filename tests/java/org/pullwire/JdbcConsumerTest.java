@@ -2,6 +2,7 @@ package org.pullwire;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -279,7 +280,8 @@ class JdbcConsumerTest extends EndpointCase {
       assertEquals(0, Duration.between(member.reportTime().get(), Instant.now()).toHours());
       fleet.addMember("ledger", "agg2", 2, "127.0.0.1:1");
       fleet.drainMember("ledger", "agg2");
-      assertTrue(fleet.listMembers().get(1).isDrained());
+      assertEquals(0, fleet.listMembers().get(1).weight());
+      assertFalse(fleet.listMembers().get(1).isDrained());
       fleet.removeMember("ledger", "agg2");
       assertEquals(1, fleet.listMembers().size());
       waitUntil(() -> !fleet.listGateways().isEmpty());

@@ -18,8 +18,8 @@ public record MemberStatus(
     int weight,
     long connectionCount,
     Optional<Instant> reportTime) {
-  /** Returns whether it is draining and carries nothing, so that it can be stopped. */
+  /** Returns whether it is draining and has reported that it carries nothing. */
   public boolean isDrained() {
-    return weight == 0 && connectionCount == 0;
+    return weight == 0 && reportTime.isPresent() && connectionCount == 0;
   }
 }
