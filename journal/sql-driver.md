@@ -29,6 +29,9 @@ result of `commit`, such an exception would confirm a batch.
 | Installing the drivers' notice handlers | Not built. Both are private fields of a connection that the application's pool has already opened. |
 | Comparing the positions of `pg_stat_get_wal_senders` with the flush position after the commit | Chosen. It is a proof, and one query without a replica. With one, the role needs `pg_read_all_stats`, and fails with that advice otherwise. |
 
+Behind a pooler in transaction mode, that query could reach a promoted replica, which lacked the commit and had no replica of its own. Each of two runs
+gave two false `delivered`. The query now also compares the server's start time with the one that the connection last saw, and a change fails the commit.
+
 **`apply` has a timeout.** libpq connections have TCP timeouts of 3 s. A driver's socket is out of reach, and a worker would wait
 for a host without power for 15 minutes. `statement_timeout` therefore limits each call of `apply`. A batch that is too slow is halved.
 

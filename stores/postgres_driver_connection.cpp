@@ -12,19 +12,23 @@ namespace {
 
 constexpr std::string_view kInFailedTransaction = "25P02";
 constexpr std::chrono::microseconds kMinReplicaPollInterval{500};
-/// Has no row without synchronous replicas. Otherwise it has the WAL position $1 (0 selects the
-/// current one), whether the role sees the replicas' positions, and whether enough have reached it.
+/// Has no row if the server has the start time $2 and no synchronous replicas. Otherwise it has the
+/// WAL position $1 (0 selects the current one), whether the role sees the replicas' positions,
+/// whether enough have reached it, and the start time.
 constexpr const char* kCheckReplicas = R"sql(
   SELECT target, pg_has_role('pg_read_all_stats', 'USAGE')::int::int8,
          (SELECT count(*) >= coalesce(required_count::int, 1) FROM pg_stat_get_wal_senders()
           WHERE sync_state IN ('sync', 'quorum')
             AND CASE current_setting('synchronous_commit') WHEN 'remote_write' THEN write_lsn
-                     ELSE flush_lsn END - '0/0' >= target)::int::int8
+                     ELSE flush_lsn END - '0/0' >= target)::int::int8,
+         start_time
   FROM (SELECT coalesce(nullif($1, 0), (pg_current_wal_flush_lsn() - '0/0')::int8) AS target,
                substring(current_setting('synchronous_standby_names'),
-                         '^[[:alpha:][:space:]]*([0-9]+)[[:space:]]*[(]') AS required_count
-        WHERE current_setting('synchronous_standby_names') <> ''
-          AND current_setting('max_wal_senders') <> '0'
+                         '^[[:alpha:][:space:]]*([0-9]+)[[:space:]]*[(]') AS required_count,
+               start_time
+        FROM CAST(extract(epoch FROM pg_postmaster_start_time()) * 1e6 AS int8) AS start_time
+        WHERE start_time <> $2 OR (current_setting('synchronous_standby_names') <> ''
+                                   AND current_setting('max_wal_senders') <> '0')
         OFFSET 0) AS settings)sql";
 
 bool begins_transaction(const sql::Statement& statement) {
@@ -42,17 +46,19 @@ Status DriverConnection::verify_session() {
   auto rows = run_statement({R"(SELECT set_config('pullwire.in_transaction', 'yes', true),
                                        set_config('client_encoding', 'UTF8', false))"});
   rows = rows ? run_statement({R"(SELECT current_setting('pullwire.in_transaction', true),
-                                         current_setting('transaction_read_only'))"})
+                                         current_setting('transaction_read_only'),
+                               (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::int8)"})
               : rows;
   if (!rows) {
     return rows.error();
   }
-  if (rows->size() != 1 || rows->front().size() != 2) {
+  if (rows->size() != 1 || rows->front().size() != 3) {
     return make_postgres_error("the driver has changed the result of a query");
   }
   if (rows->front()[0] == sql::make_value("yes")) {
     return make_postgres_error("a connection of the driver is not in auto-commit mode");
   }
+  server_start_time_ = rows->front()[2];
   return rows->front()[1] == sql::make_value("off")
              ? Status()
              : make_postgres_error("a connection of the driver is read-only");
@@ -137,11 +143,15 @@ Status DriverConnection::wait_for_replicas() {
   using Clock = DriverSession::Clock;
   const Clock::time_point start = Clock::now();
   for (sql::Value position = std::int64_t{0};;) {
-    const auto rows = run_query({kCheckReplicas, {position}});
+    const auto rows = run_query({kCheckReplicas, {position, server_start_time_}});
     if (!rows || rows->empty()) {
       return rows ? Status() : rows.error();
     }
     const sql::Row& row = rows->front();
+    // Behind a pooler, the connection outlasts a failover to a replica that may lack the commit.
+    if (std::exchange(server_start_time_, row.at(3)) != row.at(3)) {
+      return make_postgres_error("the server has changed, so it may lack the latest commit");
+    }
     if (row.at(1) == sql::make_value(0)) {
       return make_postgres_error(
           "the driver reports no warnings, so with synchronous_standby_names its role needs "

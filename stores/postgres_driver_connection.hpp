@@ -57,6 +57,8 @@ class DriverConnection final : public ServerConnection {
   std::optional<Error> commit_warning_;
   std::optional<ErrorReport> application_error_;
   std::uint64_t lent_connection_ = 0;
+  /// Identifies the server that has answered `verify_session` or the latest `wait_for_replicas`.
+  sql::Value server_start_time_;
   /// Whether the driver's `begin` was called, and neither its `commit` nor its `rollback`.
   bool has_driver_transaction_ = false;
   /// Whether the server is in a transaction block, unless a statement has failed.

@@ -75,6 +75,7 @@ class DriverConsumer : public ConsumerTest<Backend> {
 
   TestDriver& driver_ = this->backend_.driver;
   std::atomic<bool> is_fault_armed_ = false;
+  std::atomic<bool> is_driver_blocked_ = false;
   std::atomic<int> call_count_ = 0;
 };
 
@@ -212,6 +213,39 @@ TEST_F(DriverWithoutWarnings, ASynchronousReplicaNeedsThePrivilegeToSeeIt) {
   EXPECT_THAT(open_with_schema(), fails_with(ErrorCode::storage, "pg_read_all_stats"));
   ASSERT_TRUE(backend_.execute_sql("GRANT pg_read_all_stats TO member"));
   EXPECT_THAT(open_with_schema(), IsOk());
+}
+
+TEST_F(DriverWithoutWarnings, AnotherServerBehindAPoolerDoesNotConfirmACommit) {
+  PostgresServer& server = backend_.server;
+  driver_.options.connection_string = server.start_pooler("transaction");
+  // Blocks all calls from the check of the replicas, which follows the commit of `apply`.
+  driver_.select_fault = [this](std::string_view name, std::string_view /*text*/) {
+    thread_local bool has_committed = false;
+    has_committed = has_committed || name == "commit";
+    if (has_committed && name == "query" && is_fault_armed_.exchange(false)) {
+      is_driver_blocked_ = true;
+    }
+    wait_until([this] { return !is_driver_blocked_; });
+    return none;
+  };
+  open_blocking_consumer();
+  const std::filesystem::path directory = server.get_directory();
+  ChildProcess backup(
+      make_server_command({"pg_basebackup", "--pgdata=replica", "--no-sync", "--checkpoint=fast",
+                           "--dbname", server.get_connection_string()}),
+      directory / "output");
+  ASSERT_EQ(backup.wait_for_exit(), 0);
+  is_fault_armed_ = true;
+  is_blocked_ = false;
+  wait_until([this] { return is_driver_blocked_.load(); });
+  server.crash_server();
+  std::filesystem::rename(directory / "data", directory / "primary");
+  std::filesystem::rename(directory / "replica", directory / "data");
+  server.start_server();
+  PQreset(backend_.connection.get());
+  is_driver_blocked_ = false;
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(list_tags(), "{1}");
 }
 
 using DriverPool = DriverConsumer<JdbcBackend>;

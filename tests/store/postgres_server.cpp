@@ -67,7 +67,8 @@ std::string PostgresServer::start_pooler(const std::string& pool_mode) {
   std::ofstream(get_directory() / "pgbouncer.ini")
       << "[databases]\npostgres = " << get_connection_string()
       << "\n[pgbouncer]\nunix_socket_dir = " << get_directory().string()
-      << "\nlisten_port = 6432\nauth_type = any\npool_mode = " << pool_mode << "\n";
+      << "\nlisten_port = 6432\nauth_type = any\nserver_login_retry = 0\npool_mode = " << pool_mode
+      << "\n";
   pooler_.emplace(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
                   get_directory() / "output");
   std::string pooled = get_connection_string() + " port=6432";
