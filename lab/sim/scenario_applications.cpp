@@ -128,6 +128,11 @@ void Gateway::handle_completion(const Completion::Data& completion) {
 }
 
 void Gateway::handle_event(const Event& event) {
+  if (environment_.is_tracing() && !event.receiver_name.empty()) {
+    environment_.trace("{}: {} peer={} receiver={} {}", lab::get_gateway_name(totals_.gateway),
+                       to_string(event.kind), event.peer_name, event.receiver_name,
+                       event.error ? event.error->message : "");
+  }
   if (event.kind == EventKind::disconnected) {
     ++totals_.reconnects;
   } else if ((event.kind == EventKind::connected || event.kind == EventKind::failed_over) &&
