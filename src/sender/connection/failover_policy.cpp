@@ -28,6 +28,8 @@ constexpr Duration kMinReportLifetime = 250ms;
 /// Each repeated move doubles the wait that the next one needs, for this long.
 constexpr Duration kMoveBackoffTime = 30s;
 constexpr std::uint32_t kMaxMoveExponent = 3;
+/// After `postpone_moves`, only an own wait of this length causes a move.
+constexpr Duration kMinWaitForPostponedMove = 2s;
 /// A message that has caused a move may cause the next after this time, which doubles with each.
 constexpr Duration kRepeatedMoveDelay = 45s;
 
@@ -36,6 +38,7 @@ constexpr std::uint32_t kMaxReturnExponent = 5;
 /// A primary without load cannot show that it is fast again, so a return to a slow one starts at
 /// this backoff.
 constexpr std::uint32_t kSlowReturnExponent = 3;
+constexpr Duration kMaxSlowStandbyBackoff = 2s;
 /// A primary whose output delay exceeds the standby's by more is behind its sockets.
 constexpr Duration kMaxExtraOutputDelay = 10ms;
 
@@ -163,7 +166,16 @@ FailoverPolicy::Offer FailoverPolicy::compare_offer(Instant now, const PendingMe
 FailoverDecision FailoverPolicy::decide_move(Instant now, const PendingMessages& messages,
                                              std::span<const ReceiverState> receivers) const {
   FailoverDecision decision;
+  if (now < move_time_ && messages.wait < kMinWaitForPostponedMove) {
+    return decision;
+  }
   for (std::size_t index = 0; index < receivers.size(); ++index) {
+    // A receiver needs as long as the wait to report that the previous move has caused an equal
+    // one.
+    if (index != 0 &&
+        receivers[index].other_move_time > now - std::max(kMinPeakHoldTime, messages.wait)) {
+      continue;
+    }
     const Offer offer = compare_offer(now, messages, receivers, index);
     if (offer == Offer::shorter_wait) {
       return {FailoverDecision::Action::move, {index}};
@@ -191,7 +203,12 @@ void FailoverPolicy::record_move(Instant now, const PendingMessages& messages,
   }
 }
 
-Instant FailoverPolicy::update_return_time(Instant now, const PendingMessages& messages) {
+Instant FailoverPolicy::update_return_time(Instant now, const PendingMessages& messages,
+                                           const ReceiverState& standby) {
+  // The primary may be idle while the connections that have left it overload their standbys.
+  if (return_time_ > now + kMaxSlowStandbyBackoff && is_receiver_slow(now, messages, standby)) {
+    return_time_ = now + from_seconds(to_seconds(kMaxSlowStandbyBackoff) * random_.draw_fraction());
+  }
   // A hung member may have all connections of the group, and the sender no session to any other.
   const bool is_stalled = messages.wait >= kMinWaitForIdleReceiver;
   if (is_stalled && may_move_message(now, messages, 0)) {
@@ -210,15 +227,15 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
   if (primary.report_time < now - kMinReportLifetime) {
     return {Action::request_reports, {index}};
   }
-  if (has_new_primary_ && primary.has_working_store) {
-    return {Action::drain, {index}};
-  }
   // A return would undo the move that the pending message has caused.
-  if (messages.has_moved_message && messages.wait < kMinWaitForIdleReceiver) {
+  if (!has_new_primary_ && messages.has_moved_message && messages.wait < kMinWaitForIdleReceiver) {
     return {};
   }
   if (compare_offer(now, messages, receivers, index) == Offer::shorter_wait) {
     return {Action::move, {index}};
+  }
+  if (has_new_primary_ && primary.has_working_store) {
+    return {Action::drain, {index}};
   }
   // After a freeze, it first reads what has queued up and repeats its handshakes. It has no message
   // whose wait would show that.
@@ -226,8 +243,10 @@ FailoverDecision FailoverPolicy::decide_return(Instant now, const PendingMessage
       receivers[messages.receiver_index].output_delay + kMaxExtraOutputDelay) {
     return {};
   }
-  const Duration max_wait =
-      std::max(kMinSlowWait, get_peak_wait(receivers[messages.receiver_index]));
+  // A full link serves a heavy sender last, which the standby's report does not show.
+  const ReceiverState& standby = receivers[messages.receiver_index];
+  const Duration max_wait = std::max({kMinSlowWait, get_peak_wait(standby),
+                                      get_own_wait(now, messages, standby) / kMedianWaitFactor});
   return primary.has_working_store && get_peak_wait(primary) <= max_wait
              ? FailoverDecision{Action::drain, {index}}
              : FailoverDecision{.is_primary_slow =

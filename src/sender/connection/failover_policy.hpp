@@ -28,6 +28,8 @@ struct ReceiverState {
   Duration connection_wait{};
   /// Bytes per second that the sender's uplinks can offer it.
   double uplink_rate = 0;
+  /// When a connection with another primary last left a slow receiver for it.
+  Instant other_move_time = Instant::min();
 };
 
 /// The messages of a connection that is transmitting.
@@ -101,9 +103,13 @@ class FailoverPolicy {
     return slow_move_ ? std::optional(slow_move_->sequence) : std::nullopt;
   }
   void forget_move() { slow_move_.reset(); }
+  /// Until `time`, waits are expected to differ between the receivers, and only a long one causes a
+  /// move.
+  void postpone_moves(Instant time) { move_time_ = time; }
 
   /// At a standby: returns when to ask the primary whether it accepts the connection.
-  Instant update_return_time(Instant now, const PendingMessages& messages);
+  Instant update_return_time(Instant now, const PendingMessages& messages,
+                             const ReceiverState& standby);
   /// The preferred receiver with `index`, normally the primary, has accepted.
   FailoverDecision decide_return(Instant now, const PendingMessages& messages,
                                  std::span<const ReceiverState> receivers,
@@ -113,6 +119,8 @@ class FailoverPolicy {
   /// With true, the connection has a new primary that it has never left. The waits there then do
   /// not prevent a return: they may be due to the uneven placement that the return corrects.
   void set_new_primary(bool is_new) { has_new_primary_ = is_new; }
+  /// Returns whether the first attempt to reach a new primary has yet to end.
+  bool is_placement_pending() const { return has_new_primary_ && return_failure_count_ == 0; }
   /// Ends that backoff.
   void allow_return(Instant now) { return_time_ = now; }
   /// A return has failed, or may not last. `is_receiver_slow` is for an `Action::move` and for
@@ -155,6 +163,8 @@ class FailoverPolicy {
   std::optional<SlowMove> slow_move_;
   /// When `count_repeated_moves` reaches 0.
   Instant move_backoff_end_time_ = Instant::min();
+  /// See `postpone_moves`.
+  Instant move_time_ = Instant::min();
   Instant return_time_;
   bool has_new_primary_ = false;
   /// Counts the returns in a row that have failed or have not lasted.

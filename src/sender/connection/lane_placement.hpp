@@ -36,6 +36,8 @@ class LaneWidth {
   explicit LaneWidth(std::uint32_t lane_count) : lane_count_(lane_count) {}
 
   std::uint32_t get_value() const { return width_; }
+  /// Returns whether the first window has started.
+  bool has_window() const { return window_start_.has_value(); }
   /// `offered_size` is the sum of all messages so far. `link_rate` is in bytes per second. Returns
   /// whether the width has changed.
   bool update_value(Instant now, std::uint64_t offered_size, std::uint64_t link_rate);

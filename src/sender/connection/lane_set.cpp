@@ -3,6 +3,11 @@
 #include "sender/connection/group_routing.hpp"
 
 namespace pullwire {
+namespace {
+
+constexpr Duration kWideningTime = 5s;
+
+}  // namespace
 
 LaneSet::LaneSet(Instant now, SenderContext& context, EndpointTable& endpoints,
                  const GroupConfig& config, GroupStore& store, SenderConnection& first_lane,
@@ -166,6 +171,12 @@ bool LaneSet::update_width(Instant now) {
     offered_size += connection->get_offered_size();
     if (const SenderSession* session = connection->get_current_endpoint().get_session()) {
       link_rate = std::max(link_rate, session->get_delays().link_rate);
+    }
+  }
+  if (offered_size != 0 && !width_.has_window()) {
+    // After the start of a fleet, the members are unevenly loaded until the senders have widened.
+    for (SenderConnection* connection : connections_) {
+      connection->postpone_moves(now + kWideningTime);
     }
   }
   link_rate_ = link_rate != 0 ? link_rate : link_rate_;

@@ -109,7 +109,7 @@ void SenderConnection::set_ranking(Instant now, const Ranking& ranking) {
   receiver_index_ = attachment_ ? keep_receiver(receiver_index_) : 0;
   target_index_ = state_ == State::draining ? keep_receiver(target_index_) : 0;
   if (endpoints_.front() != former_endpoints.front()) {
-    policy_.set_new_primary(true);
+    policy_.set_new_primary(receiver_index_ != 0);
   }
   primary_error_code_.reset();
   policy_.forget_move();
@@ -598,6 +598,7 @@ std::vector<ReceiverState> SenderConnection::list_receiver_states(Instant now) c
   states.reserve(endpoints_.size());
   for (const ReceiverEndpoint* endpoint : endpoints_) {
     states.push_back(endpoint->get_state(now));
+    states.back().other_move_time = endpoint->get_other_move_time(*endpoints_.front());
   }
   return states;
 }
@@ -623,6 +624,11 @@ bool SenderConnection::check_wait(Instant now) {
   if (!is_transmitting() || !is_receiver_slow(now)) {
     return false;
   }
+  // All lanes would otherwise move to the few members that the sender has a session to.
+  if (policy_.is_placement_pending()) {
+    policy_.allow_return(now);
+    return true;
+  }
   apply_decision(now,
                  policy_.decide_move(now, get_pending_messages(now), list_receiver_states(now)));
   return true;
@@ -636,6 +642,7 @@ void SenderConnection::apply_decision(Instant now, const FailoverDecision& decis
       continue;
     }
     if (decision.action == Action::move) {
+      endpoints_[index]->record_move(now, *endpoints_.front());
       const SendQueue& queue = ledger_.get_queue();
       const std::uint64_t sequence =
           std::max(attachment_->wait_meter.get_waiting_sequence(), queue.get_first_sequence());
@@ -677,7 +684,8 @@ Instant SenderConnection::check_return(Instant now) {
     return kNever;
   }
   const PendingMessages messages = get_pending_messages(now);
-  const Instant return_time = policy_.update_return_time(now, messages);
+  const Instant return_time =
+      policy_.update_return_time(now, messages, get_current_endpoint().get_state(now));
   if (!return_probe_) {
     if (now < return_time) {
       return return_time;
@@ -685,9 +693,10 @@ Instant SenderConnection::check_return(Instant now) {
     start_attachment(now, return_probe_, *endpoints_[return_index_], true);
   } else if (return_probe_->error) {
     report_refused_return(*return_probe_->error);
-    policy_.set_new_primary(false);
     // Probes of a silent receiver are small, and it may be back at any time.
-    if (!return_probe_->was_unanswered) {
+    if (return_probe_->was_unanswered) {
+      policy_.set_new_primary(false);
+    } else {
       policy_.raise_return_backoff();
     }
     return_probe_.reset();

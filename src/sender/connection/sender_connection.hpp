@@ -81,6 +81,8 @@ class SenderConnection {
   void set_ranking(Instant now, const Ranking& ranking);
   /// Ends the backoff before its next return.
   void allow_return(Instant now) { policy_.allow_return(now); }
+  /// See `FailoverPolicy::postpone_moves`.
+  void postpone_moves(Instant time) { policy_.postpone_moves(time); }
   /// While it is deferred, it starts no attach.
   void set_attach_deferred(bool is_deferred) { is_attach_deferred_ = is_deferred; }
   bool is_attach_deferred() const { return is_attach_deferred_; }
