@@ -128,6 +128,33 @@ TEST_F(FailoverPolicyTest, ReturnsOnlyToAPrimaryWhoseWaitIsNoLonger) {
   EXPECT_EQ(decide_return().action, Action::request_reports);
 }
 
+TEST_F(FailoverPolicyTest, StarvedBacklogReturnsAlthoughItsStandbyReportsAShorterWait) {
+  messages_ = {.receiver_index = 1, .is_active = true, .transfer_size = 100'000'000, .wait = 3s};
+  receivers_[0].delays.peak_wait = 300ms;
+  EXPECT_EQ(decide_return().action, Action::drain);
+  receivers_[0].delays.peak_wait = 2s;
+  EXPECT_EQ(decide_return().action, Action::stay);
+}
+
+TEST_F(FailoverPolicyTest, SlowStandbyShortensTheReturnBackoff) {
+  messages_ = {.receiver_index = 1, .is_active = true};
+  policy_.raise_return_backoff(true);
+  policy_.postpone_return(now_);
+  EXPECT_GE(policy_.update_return_time(now_, messages_, receivers_[1]), now_ + 8s);
+  receivers_[1].delays.lasting_wait = 200ms;
+  EXPECT_LE(policy_.update_return_time(now_, messages_, receivers_[1]), now_ + 2s);
+}
+
+TEST_F(FailoverPolicyTest, PostponedMoveNeedsALongWait) {
+  policy_.postpone_moves(now_ + 5s);
+  EXPECT_EQ(decide_move().action, Action::stay);
+  messages_.wait = 2s;
+  EXPECT_EQ(decide_move().action, Action::move);
+  messages_.wait = 1s;
+  advance_time(5s);
+  EXPECT_EQ(decide_move().action, Action::move);
+}
+
 TEST_F(FailoverPolicyTest, DoesNotReturnToAPrimaryThatIsBehindItsSockets) {
   messages_ = {.receiver_index = 1};
   receivers_[0].output_delay = 50ms;

@@ -161,6 +161,36 @@ TEST_F(MemberChoiceTest, LoadThatFitsNoMemberDoesNotOscillate) {
   EXPECT_LE(count_moves(), 4 * kGatewayCount);
 }
 
+TEST_F(MemberChoiceTest, OnlyFastMemberDoesNotGetAllConnectionsAtOnce) {
+  config_.scenario.aggregators.count = 6;
+  start_world();
+  for (std::size_t member = 1; member < 6; ++member) {
+    get_receiver(member).access_behavior().hold_time = {300ms, 300ms};
+  }
+  run_load(2s, 200ms);
+  EXPECT_GT(count_moves(), 0U);
+  EXPECT_LE(count_moves(), kGatewayCount);
+  run_load(5s, 200ms);
+  EXPECT_GE(count_connections(0), 3 * kGatewayCount);
+}
+
+TEST_F(MemberChoiceTest, LanesWidenWithOneMoveEachAlthoughTheStartIsUneven) {
+  constexpr std::uint32_t kLaneCount = 8;
+  config_.scenario.durable = true;
+  config_.scenario.aggregators.count = kLaneCount;
+  config_.scenario.aggregators.lane_count = kLaneCount;
+  config_.scenario.aggregators.link_bits_per_second = 24e6;
+  config_.scenario.aggregators.link_buffer_bytes = 128_KiB;
+  start_world();
+  world_->run_for(3s);
+  // Two gateways at one member overload it until they have widened.
+  run_load(8s, 100ms, 16_KiB);
+  EXPECT_EQ(count_moves(), (kLaneCount - 1) * kGatewayCount);
+  for (std::size_t member = 0; member < kLaneCount; ++member) {
+    EXPECT_EQ(count_connections(member), kGatewayCount);
+  }
+}
+
 TEST_F(MemberChoiceTest, MemberWhosePausesGrowIsNotTakenForDead) {
   start_world();
   for (Duration pause = 30ms; pause < 700ms; pause = pause * 5 / 4) {
