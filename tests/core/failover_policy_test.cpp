@@ -142,6 +142,8 @@ TEST_F(FailoverPolicyTest, SlowStandbyShortensTheReturnBackoff) {
   policy_.postpone_return(now_);
   EXPECT_GE(policy_.update_return_time(now_, messages_, receivers_[1]), now_ + 8s);
   receivers_[1].delays.lasting_wait = 200ms;
+  EXPECT_GE(policy_.update_return_time(now_, messages_, receivers_[1]), now_ + 8s);
+  messages_.has_progress = true;
   EXPECT_LE(policy_.update_return_time(now_, messages_, receivers_[1]), now_ + 2s);
 }
 

@@ -170,10 +170,7 @@ FailoverDecision FailoverPolicy::decide_move(Instant now, const PendingMessages&
     return decision;
   }
   for (std::size_t index = 0; index < receivers.size(); ++index) {
-    // A receiver needs as long as the wait to report that the previous move has caused an equal
-    // one.
-    if (index != 0 &&
-        receivers[index].other_move_time > now - std::max(kMinPeakHoldTime, messages.wait)) {
+    if (index != 0 && now < receivers[index].reservation_end_time) {
       continue;
     }
     const Offer offer = compare_offer(now, messages, receivers, index);
@@ -205,8 +202,10 @@ void FailoverPolicy::record_move(Instant now, const PendingMessages& messages,
 
 Instant FailoverPolicy::update_return_time(Instant now, const PendingMessages& messages,
                                            const ReceiverState& standby) {
-  // The primary may be idle while the connections that have left it overload their standbys.
-  if (return_time_ > now + kMaxSlowStandbyBackoff && is_receiver_slow(now, messages, standby)) {
+  // The primary may be idle while the connections that have left it overload their standbys. A
+  // hung standby would not finish the drain.
+  if (messages.has_progress && return_time_ > now + kMaxSlowStandbyBackoff &&
+      is_receiver_slow(now, messages, standby)) {
     return_time_ = now + from_seconds(to_seconds(kMaxSlowStandbyBackoff) * random_.draw_fraction());
   }
   // A hung member may have all connections of the group, and the sender no session to any other.

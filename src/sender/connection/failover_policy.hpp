@@ -28,8 +28,9 @@ struct ReceiverState {
   Duration connection_wait{};
   /// Bytes per second that the sender's uplinks can offer it.
   double uplink_rate = 0;
-  /// When a connection with another primary last left a slow receiver for it.
-  Instant other_move_time = Instant::min();
+  /// Until then it takes no connection that leaves a slow receiver, since it has just taken one
+  /// with another primary.
+  Instant reservation_end_time = Instant::min();
 };
 
 /// The messages of a connection that is transmitting.
@@ -45,6 +46,8 @@ struct PendingMessages {
   Duration wait{};
   /// Whether the message that has caused the latest move is among them.
   bool has_moved_message = false;
+  /// Whether none waits, or an outcome has arrived within kLastingWaitPeriod.
+  bool has_progress = false;
 };
 
 struct FailoverDecision {

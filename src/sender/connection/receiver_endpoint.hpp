@@ -35,14 +35,16 @@ class ReceiverEndpoint {
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
   ReceiverState get_state(Instant now) const;
-  /// A connection whose primary is `primary` leaves a slow receiver for this one.
-  void record_move(Instant now, const ReceiverEndpoint& primary) {
-    move_time_ = now;
-    moved_primary_name_ = primary.receiver_.name;
+  /// Until `end_time`, only the connections whose primary is `primary` may leave a slow receiver
+  /// for this one.
+  void reserve_moves(const ReceiverEndpoint& primary, Instant end_time) {
+    reservation_end_time_ = end_time;
+    reserving_primary_name_ = primary.receiver_.name;
   }
-  /// Returns the time of the latest such move, unless its connection had `primary` too.
-  Instant get_other_move_time(const ReceiverEndpoint& primary) const {
-    return primary.receiver_.name == moved_primary_name_ ? Instant::min() : move_time_;
+  /// Returns from when a connection whose primary is `primary` may do so.
+  Instant get_reservation_end_time(const ReceiverEndpoint& primary) const {
+    return primary.receiver_.name == reserving_primary_name_ ? Instant::min()
+                                                             : reservation_end_time_;
   }
   /// Has no report while there is no session.
   const StoreMonitor& get_store_monitor() const { return store_monitor_; }
@@ -129,9 +131,9 @@ class ReceiverEndpoint {
   Instant expiry_time_;
   Instant receive_time_ = Instant::min();
   Instant detach_time_;
-  /// See `record_move`.
-  Instant move_time_ = Instant::min();
-  std::string moved_primary_name_;
+  /// See `reserve_moves`.
+  Instant reservation_end_time_ = Instant::min();
+  std::string reserving_primary_name_;
   bool is_silent_ = false;
   StoreMonitor store_monitor_;
   ResetDetector reset_detector_;

@@ -19,6 +19,7 @@ constexpr Duration kActiveTime = 5s;
 /// Nothing of the connection is handed over during a drain.
 constexpr Duration kDrainTimeout = 1s;
 constexpr Duration kForcedDrainTimeout = 150ms;
+constexpr Duration kMaxReservationTime = 30s;
 /// A reverted sender skips past the attach numbers of its discarded run.
 constexpr std::uint64_t kSupersededAttachNumberStep = 1U << 11U;
 
@@ -590,7 +591,9 @@ PendingMessages SenderConnection::get_pending_messages(Instant now) {
           .wait = attachment_->wait_meter.get_wait(now),
           .has_moved_message =
               moved_sequence &&
-              queue.find_pending_message({*moved_sequence, *moved_sequence + 1}) != nullptr};
+              queue.find_pending_message({*moved_sequence, *moved_sequence + 1}) != nullptr,
+          .has_progress = attachment_->wait_meter.get_wait(now) == Duration() ||
+                          attachment_->wait_meter.get_outcome_time() > now - kLastingWaitPeriod};
 }
 
 std::vector<ReceiverState> SenderConnection::list_receiver_states(Instant now) const {
@@ -598,7 +601,7 @@ std::vector<ReceiverState> SenderConnection::list_receiver_states(Instant now) c
   states.reserve(endpoints_.size());
   for (const ReceiverEndpoint* endpoint : endpoints_) {
     states.push_back(endpoint->get_state(now));
-    states.back().other_move_time = endpoint->get_other_move_time(*endpoints_.front());
+    states.back().reservation_end_time = endpoint->get_reservation_end_time(*endpoints_.front());
   }
   return states;
 }
@@ -642,7 +645,13 @@ void SenderConnection::apply_decision(Instant now, const FailoverDecision& decis
       continue;
     }
     if (decision.action == Action::move) {
-      endpoints_[index]->record_move(now, *endpoints_.front());
+      // The target's reports take as long as the wait to show that the move has caused an equal
+      // one.
+      if (index != 0) {
+        endpoints_[index]->reserve_moves(*endpoints_.front(),
+                                         now + std::clamp(attachment_->wait_meter.get_wait(now),
+                                                          kMinPeakHoldTime, kMaxReservationTime));
+      }
       const SendQueue& queue = ledger_.get_queue();
       const std::uint64_t sequence =
           std::max(attachment_->wait_meter.get_waiting_sequence(), queue.get_first_sequence());
