@@ -88,7 +88,21 @@ Each cell has one run for each seed, from seed 1 on. The bursts are on top of `p
 A burst from only the distant senders overflows the buffer with or without it, because [it is noticed late](../docs/architecture.md#link-credit). The slow run of `peak-restart` dropped 78 packets, which the others did not; it was not traced.
 2,000 fresh fault seeds passed, but their worlds have too few senders for completion credit. `CompletionCreditTest` covers loss, cuts and pauses with 200.
 
+## Smaller fleets
+
+These runs have a sixth of `peak`: 99 senders, and a buffer of 682 KiB. Each cell has the drops of seeds 1 to 3, before and after the commit that added completion credit.
+
+| Case | Without | With |
+| --- | --- | --- |
+| No burst | 1,395, 263, 477 | 1,460, 286, 276 |
+| Eleven bursts of 5 to 96 KiB | 1,469, 1,166, 895 | 1,930, 632, 603 |
+| The same with a buffer of 170 KiB | 3,323, 3,599, 3,065 | 3,102, 3,457, 3,394 |
+| Nine bursts with another size for each of the three kinds of gateway | 1,907, 611, 1,187 | 1,925, 763, 1,178 |
+| Nine bursts of 2 to 16 messages from each sender | 2,527, 263, 1,425 | 1,843, 360, 781 |
+
+On real sockets, with 60 senders, seven bursts and time dilated fivefold, one run each dropped 798 packets without it and 598 with it.
+
 ## Not done
 
-No burst was measured on real sockets. A sender can raise its rank by sending many messages.
+A sender can raise its rank by sending many messages.
 Early credit that just meets a deadline gained 2.6 ms of p99 in an earlier prototype, and was not built.

@@ -41,3 +41,7 @@ The CPU time of a backlog kept growing while the thread caught up, until it met 
 
 The time by which the wait has fallen from its peak is now subtracted. A thread whose load is under half of its capacity then reports nothing while it catches up, and one at 95% reports nearly all of its wait.
 In that test, the highest delay that the controller sees fell from 6.6 to 2.1 ms without completion credit, and from 6.7 to 2.6 ms with it. Subtracting each round's decrease instead was not built, because noise between sockets would hide a real overload.
+
+The subtraction is limited to 100 ms. Without a limit, a pause of 3 s hid the overload after it for 3 s, because the wait falls by the pause's length even if the socket stays full.
+With 60 simulated senders and a socket of 512 KiB, the limit lowered the socket's drops from 69,597 and 53,317 to 10,971 and 4,559 (two seeds), and p99 from 5.0 and 4.8 s to 3.4 and 3.6 s.
+Restarting the CPU time whenever the decrease exceeds it gave 6,908 drops on the first seed. It was not kept, because two full sockets with different waits would restart it without end.

@@ -28,11 +28,15 @@ class SocketBacklog {
     }
     const Duration wait = previous_read_time_ - arrival_time;
     peak_wait_ = std::max(peak_wait_, wait);
-    return std::clamp(cpu_time_ - (peak_wait_ - wait), Duration(), std::min(wait, kMaxWait));
+    const Duration decrease = std::min(peak_wait_ - wait, kMaxWaitDecrease);
+    return std::clamp(cpu_time_ - decrease, Duration(), std::min(wait, kMaxWait));
   }
 
  private:
   static constexpr Duration kMaxWait = 1s;
+  /// After a pause, the wait falls by the pause's length even if the socket stays full. An overload
+  /// is reported at most this much later.
+  static constexpr Duration kMaxWaitDecrease = 100ms;
 
   /// The times of the two latest batches of datagrams.
   Instant read_time_;

@@ -28,5 +28,18 @@ TEST(SocketBacklogTest, ThreadThatHardlyCatchesUpReportsItsWait) {
   EXPECT_GE(measure_wait_after_pause(900us), 100ms);
 }
 
+TEST(SocketBacklogTest, LongPauseDoesNotHideTheOverloadAfterIt) {
+  SocketBacklog backlog;
+  const Instant pause_time{1h};
+  Instant now = pause_time + 5s;
+  Duration wait{};
+  // The socket kept the first 50 reads of the pause, and then stays full.
+  for (int index = 0; index < 200; ++index, now += 1ms) {
+    wait = backlog.record_read(now, index < 50 ? pause_time + 1ms * index : now - 51ms);
+    backlog.add_cpu_time(1ms);
+  }
+  EXPECT_EQ(wait, 50ms);
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -65,6 +65,42 @@ TEST_F(CompletionCreditTest, BurstOfEachSizeFitsTheBuffer) {
   expect_no_reconnect();
 }
 
+// A running receiver grants a backlog before most of it has arrived, which hides the overdraft.
+TEST_F(CompletionCreditTest, LedgerAllowsABacklogThatArrivesBeforeAnyGrant) {
+  start_world();
+  run_light_load(2s, 0);
+  Process& receiver = get_receiver().get_host().get_process();
+  for (const std::uint64_t size : {12'000, 24'000, 96'000}) {
+    receiver.pause();
+    // The nearest senders have the least conditional credit, which the ledger allows too.
+    for (std::size_t sender = 0; sender < 10; ++sender) {
+      send_messages(sender, 1, size);
+    }
+    world_->run_for(15ms);
+    receiver.resume();
+    expect_all_delivered_once(2s);
+    run_light_load(400ms, 0);
+  }
+  expect_no_reconnect();
+}
+
+TEST_F(CompletionCreditTest, RateCapEndsCompletionCredit) {
+  constexpr std::uint32_t kSender = 80;
+  constexpr std::uint64_t kRateCap = 100'000;
+  constexpr std::uint64_t kSize = 16_KiB;
+  start_world();
+  run_light_load(2s, kSender);
+  const std::size_t initial_count = count_delivered(kSender);
+  set_policy(kSender, {.rate_cap = kRateCap});
+  for (int step = 0; step < 100; ++step) {
+    send_messages(kSender, 1, kSize);
+    world_->run_for(30ms);
+  }
+  EXPECT_LT((count_delivered(kSender) - initial_count) * kSize, 4 * kRateCap);
+  expect_all_delivered_once(30s);
+  expect_no_reconnect();
+}
+
 // The worlds of the fault simulator have too few senders for completion credit.
 TEST_F(CompletionCreditTest, LossesCutsAndPausesBreakNoCreditLimit) {
   for (lab::GatewaySpec& gateway : config_.scenario.gateways) {

@@ -45,6 +45,19 @@ TEST_F(OverloadTest, GoodputStaysNearCapacityAndRecovers) {
   expect_no_reconnect();
 }
 
+TEST_F(OverloadTest, BacklogOfALongPauseDoesNotKeepOverflowingTheSocket) {
+  constexpr std::uint64_t kSize = 4000;
+  start_world();
+  run_steady_load(100ms, kSize);
+  get_receiver().get_host().get_process().pause();
+  run_steady_load(3s, kSize);
+  get_receiver().get_host().get_process().resume();
+  run_steady_load(700ms, kSize);
+  const std::uint64_t drop_count = get_drop_count();
+  run_steady_load(1s, kSize);
+  EXPECT_LT(get_drop_count() - drop_count, 0.002 * (1s / kPacketCost));
+}
+
 TEST_F(OverloadTest, PauseOfTheReceiverLeavesTheEstimate) {
   config_.host_model.packet_cost = 2us;
   config_.deployment.socket_buffer = 8_MiB;
