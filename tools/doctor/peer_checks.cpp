@@ -111,6 +111,8 @@ std::vector<PathStatistics> wait_for_mtu_search(const RuntimePointer& sender, Du
   const Instant start = read_clock();
   Instant search_start = start;
   std::set<std::uint32_t> answered_indexes;
+  // A session without a data path ends and begins again, so the time may end between two of them.
+  std::vector<PathStatistics> failed_paths;
   while (true) {
     std::vector<PathStatistics> paths = sender->get_statistics().connections.at(0).paths;
     const Instant now = read_clock();
@@ -131,7 +133,10 @@ std::vector<PathStatistics> wait_for_mtu_search(const RuntimePointer& sender, Du
       has_data_path |= path.tcp || has_passed_full_packet(path);
     }
     if ((is_complete && has_data_path) || now - start > search_time + kPathRecoveryTimeout) {
-      return paths;
+      return paths.empty() ? failed_paths : paths;
+    }
+    if (!paths.empty()) {
+      failed_paths = has_data_path ? std::vector<PathStatistics>() : std::move(paths);
     }
     sender->wait_for_completions(10ms, sender);
     sender->take_events();
