@@ -17,8 +17,9 @@ constexpr Duration kStepInterval = 100ms;
 /// Reports `gateway_count` gateways in rotation, each once per kIdleGatewayReportInterval.
 void run_shard(ReceiptStore& store, std::size_t member, std::uint32_t shard,
                std::int64_t gateway_count, Duration duration) {
+  static const WallTime start_wall_time = std::chrono::system_clock::now();
   const MemberListCache member_lists;
-  FleetWriter writer({fmt::format("agg{}.example", member), shard, kShardCount, true,
+  FleetWriter writer({fmt::format("agg{}.example", member), start_wall_time, shard, true,
                       std::chrono::system_clock::now},
                      member_lists);
   const GatewayReport report{
