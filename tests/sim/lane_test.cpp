@@ -206,6 +206,20 @@ TEST_F(LaneTest, IdleLanesAddNoBytesToABusyOne) {
   EXPECT_LT(measure_bytes(kLaneCount), single_lane_bytes * 11 / 10);
 }
 
+TEST_F(LaneTest, MoreLanesThanOneStatusHasRoomForAreNotFlagged) {
+  constexpr std::uint32_t kManyLaneCount = 32;
+  config_.scenario.aggregators.lane_count = kManyLaneCount;
+  start_with_members({0, 1});
+  for (int round = 0; round < 10; ++round) {
+    for (std::uint32_t lane = 0; lane < kManyLaneCount; ++lane) {
+      get_sender().send_message({.size = 100, .aggregator = lane});
+    }
+    world_->run_for(600ms);
+  }
+  EXPECT_EQ(std::ranges::count(get_messages(), 0U, &MessageHistory::flagged_count),
+            10 * kManyLaneCount);
+}
+
 TEST_F(LaneTest, ListComesOnlyFromTheOwnerOfLaneZero) {
   config_.scenario.aggregators.link_bits_per_second = 100e6;
   start_with_members({0, 1, 2, 3});

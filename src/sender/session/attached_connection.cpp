@@ -214,6 +214,7 @@ BacklogReport AttachedConnection::take_backlog_report(Instant now, Limiter limit
 }
 
 ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter session_limiter) {
+  status_time_ = now;
   // A connection that keeps sending data does not poll.
   if (now >= cancellation_repeat_time_) {
     cancellation_repeat_time_ = now + kMaxPollInterval;

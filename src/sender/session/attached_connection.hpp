@@ -95,6 +95,8 @@ class AttachedConnection {
   Interval write_data_frames(Instant now, ByteWriter& writer, const RepairConditions& conditions,
                              bool is_congested);
   ConnectionStatusFrame make_status(Instant now, Limiter session_limiter);
+  /// Returns whether its latest status has given the receiver a lease that outlasts new data.
+  bool has_recent_status(Instant now) const { return now < status_time_ + kReceiverLease / 2; }
   bool are_cancellations_due() const { return queue_.has_unsent_cancellations() && can_send(); }
   void write_cancellations(ByteWriter& writer) { queue_.write_cancel_frames(writer, get_id()); }
   /// Takes an encoded GatewayReport, which replaces one that was not sent.
@@ -132,6 +134,7 @@ class AttachedConnection {
   /// Of the latest report.
   std::array<std::uint64_t, 3> reported_counts_{};
   Instant report_repeat_time_ = Instant::min();
+  Instant status_time_ = Instant::min();
   ConnectionWindowFrame window_;
   RepairQueue repairs_;
   MemberListAssembler member_lists_;

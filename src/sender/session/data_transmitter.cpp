@@ -171,8 +171,12 @@ std::uint32_t DataTransmitter::send_data_packet(Instant now, SenderPath& path, b
   PacketBuilder builder = writer_.start_packet(
       path, max_size - (conditions.may_need_repair() ? kRepairHeaderExcess : 0), output);
   ByteWriter& writer = builder.get_writer();
-  if (with_status && credit >= kBaseDatagramSize) {
+  if ((with_status || !connection->has_recent_status(now)) && credit >= kBaseDatagramSize) {
     writer_.write_status(now, path, writer);
+    // A status may have no room for all connections. Without a lease, the message is flagged.
+    if (!connection->has_recent_status(now)) {
+      write_frame(writer, connection->make_status(now, state_.get_limiter()));
+    }
   }
   const std::span<std::byte> spend_frame = writer.claim_bytes(kSpendFrameSize);
   const Interval positions =
