@@ -29,11 +29,12 @@ std::vector<Receipt> extend_receipts(std::span<const Receipt> receipts) {
 /// The effect is a row beside the receipts, so that a backup has both or neither.
 Status apply_message(ReceiptTransaction& transaction, const Receipt& receipt) {
   // A move to a new stream keeps the sequence, the tag and the second half of the stream's id, so
-  // the second key finds a message that takes effect under two ids.
+  // the second key finds a message that takes effect under two ids. That half has only 32 random
+  // bits, which collide between the senders of a large fleet.
   const std::string stream_id = to_string(receipt.stream_id);
   for (const std::string& key :
        {fmt::format("effect {}:{}", stream_id, receipt.sequences.begin),
-        fmt::format("effect of tag {} at {}:{}", receipt.tag.value_or(0),
+        fmt::format("effect of tag {} of {} at {}:{}", receipt.tag.value_or(0), receipt.sender_name,
                     stream_id.substr(stream_id.size() / 2), receipt.sequences.begin)}) {
     if (!transaction.write_rows({{key, 1, "applied"}})) {
       return Error{ErrorCode::invalid_argument, "the database already has the " + key};
