@@ -32,6 +32,8 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
+| Writes after the application's own `COMMIT` behind a pooler | The pooler gives the next statement to a session without the consumer's guards. Untried: a wrapper of the driver that refuses statements once the session is outside a transaction. |
+| An unflagged resubmission on another lane after a revert | That lane's session may have no packet of the discarded run, so neither of its ends sees the revert. Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 
