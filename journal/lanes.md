@@ -62,8 +62,55 @@ All of these runs precede that last change.
 | `elastic-group.toml`, real sockets on 32 cores | 211 ms with 34 s of steal. Invalid: 7,920 ms with 176 s of steal, and a run with 845 s that did not drain, with 127,456 violations whose kinds were not recorded. |
 | `group-failover.toml` with 8 lanes, real sockets on 32 cores | All invalid: 24,941 ms with 22 s of steal, 26,642 ms with 49 s, and a run with 658 s that did not drain, with 46,938 violations whose kinds were not recorded. |
 
-In the two finished real runs of `group-failover.toml`, the median stayed below 80 ms while some messages waited from the start until the load ended. Heavy gateways whose
-moves were refused would explain that. It has not been confirmed, and the real runs have not been repeated.
+The next section explains the long waits of the real runs.
+
+## The tail of heavy gateways
+
+The events of real runs showed two causes. The first is fixed, and the second is not.
+
+1. **All connections moved to the one fast member.** After a backlog, a restarted member reports no wait. Every gateway moved all eight lanes there within a second, and the backoff and the
+   old peaks of the other members kept them there for 10 s or more. Fixed groups did the same. An uneven start had a similar effect: all gateways left the overloaded member, which then stayed nearly idle.
+2. **The widening costs throughput.** While 600 gateways open about 3,000 sessions and move 4,000 lanes, the members' ingress on real sockets falls by a quarter to a half for one or two seconds, and further on a host that steals CPU time.
+   Whether the link controller or the store causes that was not traced. The backlog falls on the heaviest gateways, and hardly shrinks once a member is killed at 8 s.
+
+### Rules for moves
+
+The simulated group has 8 members with links of 44 Mbit/s, 48 gateways with Zipf 0.8 rates, and a load of 75%. The figures are the worst-second p99 after 4 s, in s, for seeds 1 and 2.
+Each row includes the rules above it.
+
+| Rules | Links at 25 Mbit/s for the first 3 s | Two links at 28 Mbit/s | Links at 15 Mbit/s for 5 s, and a member restarts |
+| --- | --- | --- | --- |
+| None, fixed group | 2.5, 2.5 | 1.0, 3.0 | 20.8, 20.2 |
+| None, lanes | 6.4, 11.2 | 2.2, 1.8 | 20.8, 19.8 |
+| A new preferred member comes first, and the own wait counts for a return | 4.4, not run | 5.4, not run | Not run |
+| A slow standby limits the backoff to 2 s | 2.5, 4.2 | 1.3, 3.3 | Not run |
+| No move after a short wait in the first 5 s | 2.5, 3.0 | 1.4, 1.7 | Not run |
+| **A member takes one slot of a sender at a time** | 2.4, 2.6 | 1.8, 2.5 | 13.3, 12.8 |
+| The same, fixed group | 2.6, 2.4 | 2.5, 1.8 | 12.6, 12.0 |
+
+The median of the last column fell from over 4 s to about 70 ms. The middle column shows no gain. Two first versions kept a connection at a hung member, which `SlowMemberTest` caught:
+one shortened the backoff there too, and one compared the time since a move with a wait that kept growing.
+
+### Pacing the widening
+
+These are the worst-second p99s of `group-failover.toml`, in ms. The real runs had 32 cores, 4 emulator shards and one I/O thread. The first three rows have those two first versions.
+
+| The first window counts after | Real sockets; stolen CPU seconds | Simulated at 86% load, seed 2 |
+| --- | --- | --- |
+| 500 kB | 1,098; 1 | 790 |
+| 500 kB for each new slot | 777; 27 | 1,203 |
+| 1.5 MB for each new slot | 8,576; 1 | Not run |
+| **A slot's bytes of 10 s, at most 1.25 MB** | 1,851, 7,701 and 13,911; 3 to 4. All invalid, by a generator lateness of 5.5 to 6.3 ms. | 1,308 |
+| Fixed group | 761, 773, 659 and 594; 1 to 6 | Not run |
+
+The threshold of 1.25 MB was a guess between the first two rows, and did worse than both: most gateways then widen together, in the third and fourth second. With it, the simulated
+`fleet-failover.toml` has 150 ms for seed 1, and 379 ms for seed 3. Neither kind of group meets the target of 300 ms in `group-failover.toml`.
+
+`elastic-group.toml` had 159, 166 and 157 ms in three valid runs. In its fifth second a new member carried more than the mean load, and a drained one carried none.
+With the second and third rows, it had 156 and 684 ms.
+
+Six earlier runs of `group-failover.toml` were invalid, with 152 to 474 s of steal. Without the rules for moves, lanes had 42.3 and 23.9 s, and a fixed group 35.0 s. With all but the last rule,
+or the last two, lanes had 42.1, 43.4 and 56.2 s. None of these 21 real runs had a violation, so the kinds of the earlier ones remain unknown.
 
 ## Idle lanes
 
