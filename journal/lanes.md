@@ -97,13 +97,13 @@ These are the worst-second p99s of `group-failover.toml`, in ms. The real runs h
 
 | The first window counts after | Real sockets; stolen CPU seconds | Simulated at 86% load, seed 2 |
 | --- | --- | --- |
-| 500 kB | 1,098; 1 | 790 |
+| **500 kB** | 1,098; 1 | 790 |
 | 500 kB for each new slot | 777; 27 | 1,203 |
 | 1.5 MB for each new slot | 8,576; 1 | Not run |
-| **A slot's bytes of 10 s, at most 1.25 MB** | 1,851, 7,701 and 13,911; 3 to 4. All invalid, by a generator lateness of 5.5 to 6.3 ms. | 1,308 |
+| A slot's bytes of 10 s, at most 1.25 MB | 1,851, 7,701 and 13,911; 3 to 4. All invalid, by a generator lateness of 5.5 to 6.3 ms. | 1,308 |
 | Fixed group | 761, 773, 659 and 594; 1 to 6 | Not run |
 
-The threshold of 1.25 MB was a guess between the first two rows, and did worse than both: most gateways then widen together, in the third and fourth second. With it, the simulated
+The threshold of 1.25 MB was a guess between the first two rows, and did worse than both: most gateways then widen together, in the third and fourth second. It was withdrawn. With it, the simulated
 `fleet-failover.toml` has 150 ms for seed 1, and 379 ms for seed 3. Neither kind of group meets the target of 300 ms in `group-failover.toml`.
 
 `elastic-group.toml` had 159, 166 and 157 ms in three valid runs. In its fifth second a new member carried more than the mean load, and a drained one carried none.

@@ -57,16 +57,14 @@ bool LaneWidth::update_value(Instant now, std::uint64_t offered_size, std::uint6
   window_start_ = window_start_.value_or(now);
   const Duration elapsed = now - *window_start_;
   const bool is_first_window = window_start_size_ == 0;
-  const std::uint64_t slot_rate = std::max(link_rate / kSlotsPerLink, kMinSlotRate);
-  const std::uint64_t min_size = std::min(slot_rate * (kWindow / 1s), kMaxFirstWindowSize);
   if (is_first_window && elapsed < kWindow &&
-      (elapsed < kMinFirstWindow || offered_size < min_size)) {
+      (elapsed < kMinFirstWindow || offered_size < kMinSlotRate * (kWindow / 1s))) {
     return false;
   }
   // A later window counts in full before its end, so that a short burst changes nothing.
   const double slot_count = static_cast<double>(offered_size - window_start_size_) /
                             to_seconds(is_first_window ? elapsed : std::max(elapsed, kWindow)) /
-                            static_cast<double>(slot_rate);
+                            static_cast<double>(std::max(link_rate / kSlotsPerLink, kMinSlotRate));
   const std::uint32_t former_width = width_;
   while (width_ < lane_count_ && slot_count > width_) {
     width_ *= 2;

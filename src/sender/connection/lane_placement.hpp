@@ -26,12 +26,10 @@ class LaneWidth {
   static constexpr std::uint64_t kSlotsPerLink = 400;
   static constexpr std::uint64_t kMinSlotRate = 50'000;
   /// The load is the mean over this time. The first window starts at the first message, and gives
-  /// a result after kMinFirstWindow and a slot's bytes of a whole window, at most
-  /// kMaxFirstWindowSize. After a start, heavy senders therefore widen first, and the handshakes of
-  /// the others are spread out.
+  /// a result after kMinFirstWindow and a whole window's bytes at kMinSlotRate, so that a restarted
+  /// sender soon regains its width.
   static constexpr Duration kWindow = 10s;
   static constexpr Duration kMinFirstWindow = 200ms;
-  static constexpr std::uint64_t kMaxFirstWindowSize = 1'250'000;
   /// The width halves after this time below a quarter of the load that would double it.
   static constexpr Duration kShrinkDelay = 5min;
 
