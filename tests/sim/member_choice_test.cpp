@@ -179,12 +179,12 @@ TEST_F(MemberChoiceTest, LanesWidenWithOneMoveEachAlthoughTheStartIsUneven) {
   config_.scenario.durable = true;
   config_.scenario.aggregators.count = kLaneCount;
   config_.scenario.aggregators.lane_count = kLaneCount;
-  config_.scenario.aggregators.link_bits_per_second = 24e6;
+  config_.scenario.aggregators.link_bits_per_second = 20e6;
   config_.scenario.aggregators.link_buffer_bytes = 128_KiB;
   start_world();
   world_->run_for(3s);
   // Two gateways at one member overload it until they have widened.
-  run_load(8s, 100ms, 16_KiB);
+  run_load(4s, 100ms, 16_KiB);
   EXPECT_EQ(count_moves(), (kLaneCount - 1) * kGatewayCount);
   for (std::size_t member = 0; member < kLaneCount; ++member) {
     EXPECT_EQ(count_connections(member), kGatewayCount);
