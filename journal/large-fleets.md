@@ -60,8 +60,9 @@ An outbox preallocates its files, and the fake disk kept two copies of them: 2,5
 600 gateways then take 0.8 GB. The whole of `national-fleet.toml` still exceeded 30 GB after 20 minutes; the likely cause is that each outbox keeps the bytes that it has written.
 
 Its first 5 s, without the events, took 404 s and 11.7 GB. 99% of the 25,000 gateways had connected every lane after 2.4 s, with 2.0 sessions each. That run failed: the claims of one lane's message were
-refused 23 times until the run ended. The probable cause is an attach that another member committed late, which fences the owner without a contest; the rotation of the checks needs 39 s for 6,250 connections.
-Each check now also reads the connections that have a released message. The large run was not repeated, and a directed test with a restored row passed without that change too, so neither the cause nor the fix is confirmed.
+refused 23 times until the run ended. The first guess was an attach that another member had committed late, so each check now also reads the connections that have a released message.
+That guess was wrong: the run failed in the same way afterwards, and no test needs that change. A trace showed that every claim was granted. The simulated ledger refused the row, because its key for
+a message under two ids had only 32 random bits of the stream id, which collide among 200,000 streams. With the sender's name in that key, the same run has no violation and a p99 of 240 ms, against a floor of 142.
 
 With the load scaled to the count, one seed each, and before the changes above:
 
