@@ -129,3 +129,18 @@ The real runs shared a loaded host, and were invalid for their latencies. In the
 
 **Not solved.** Each lane still has its own attach and its own rows, so a start or a failover costs the store eight attaches. Attaching an idle lane only at its next
 message would add a round trip and a transaction to that message, and the comparison of a restored outbox needs every lane at the start. Hashing keys over fewer lanes at a low load breaks rule L1.
+
+## The build with all of these changes
+
+`541d74d` alternated with `639a5f2` on 32 quiet cores, with state on a tmpfs. All runs were valid, and none had a violation. Times are in ms.
+
+| Run | p50 | p99 | Worst second |
+| --- | --- | --- | --- |
+| `peak-ledger`, `639a5f2` | 2,419 (13 s of steal), 110, 94 | 16,512, 517, 162 | 17,838, 899, 371 |
+| `peak-ledger`, which has no group | 27.7, 27.2, 27.3 | 70.8, 67.4, 67.7 | 77, 83, 76 |
+| `group-failover` with 8 lanes, one I/O thread, this build alone | 46.8, 46.4, 43.0 | 793, 793, 225 | 2,074, 1,799, 526 |
+
+Lanes therefore still do worse than a fixed group in `group-failover`. Each run had a p99 of 1.3 to 2.4 s in its first three seconds, before any fault, and 7,100 to 7,800 reconnects.
+In the two slow runs, the second fault cost as much as the first. The widening at the start is the first thing to trace. Storing the width in the outbox, so that a start needs no move, is untried.
+
+Fault seed 930028794 fails rule L3 at `7f4d892`: all messages are delivered, but lane 0 does not reach its member within 10 minutes. The list has entries whose addresses lead to other members. It was not traced.
