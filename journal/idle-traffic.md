@@ -68,3 +68,9 @@ Simulated with the budget of 259 MB and without lanes, MB in 30 days, at the rat
 | Four members cannot reach their store | 34 | 9,268 | |
 
 The last row is not bounded: its sessions stay open and repeat their attaches, so that the end of the outage is noticed at once.
+
+## An open failure
+
+Fault seed 930094093 fails P5 at `541d74d`, one of two failures in 100,000 seeds. A copy of an outbox starts with no message, on one backup path with a round trip of 600 ms. It attaches to one receiver
+and gets `outbox_behind` there. Each handshake with the other receiver and its standby gets no answer, with timeouts that grow to 5 s, until the run ends 60 s after the last fault. The report for that
+connection is therefore missing. The budget of failing handshakes on a backup is the suspect; it was not traced.
