@@ -67,3 +67,8 @@ Statements of 8 to 64 rows instead of 512 were slower on a loaded machine: 11 ag
 
 One of 30 runs of the tests got `storage_locked` when it reopened an outbox. Other tests start children meanwhile. `os/exec` runs no `pthread_atfork` handler, so a child shares the
 directory's descriptor, and with it the lock, until its `exec`. The library now unlocks before it closes. A test with a copy of the descriptor fails without that.
+
+## An outcome that the example printed twice
+
+The gateway example ended with `Shutdown` alone. In 8 of 470 runs on a busy host, the next start printed a recovered outcome again, because the process had exited before its last acknowledgement
+was stored. With a deferred `Close`, none of 720 runs did. The acknowledgement probably falls inside the native close; whether `Shutdown` itself should store it is open.
