@@ -120,6 +120,10 @@ LD_LIBRARY_PATH=$prefix/lib PULLWIRE_BIN_DIRECTORY=$prefix/bin PULLWIRE_GO_EXAMP
   PULLWIRE_JAR=$(echo "$checkout"/dist/pullwire-*[0-9].jar) \
   PYTHONPATH=$checkout/tests/runtimes:$checkout/tests/support /usr/bin/python3 -B -m unittest test_group
 
+# The first commands of the manual, which start a cluster.
+PULLWIRE_BIN_DIRECTORY=$prefix/bin PYTHONPATH=$checkout/tests/manual:$checkout/tests/support \
+  /usr/bin/python3 -B -m unittest test_first_steps
+
 # Each end on ARM64, which protects packets with OpenSSL, meets the other on this machine.
 unpack_packages "$checkout/dist/arm64" root-arm64
 sysroot=$checkout/build/sysroot-arm64

@@ -31,6 +31,7 @@ def format_summary(summary: dict[str, Any]) -> str:
         f"drops={summary['ingress_drop_percent'] or 0:.3f}%",
         f"reconnects={summary['reconnects']}",
     ]
+    fields += [f"{kind}={count}" for kind, count in summary["violations_by_kind"].items() if count]
     if summary["reconnects"] or summary.get("faults") or summary["recoveries"]:
         fields.append(",".join(f"{second['p99_ms'] or 0:.0f}" for second in summary["by_second"]))
     return " ".join(fields)

@@ -1,7 +1,7 @@
 # Journal
 
 Each page records one decision: the problem, the options with their numbers, what failed, and the choice. A page describes the code of its day;
-[docs/](../README.md#documentation) describes the present.
+[docs/](../docs/README.md) describes the present.
 
 - [measurements/](measurements/README.md) has the series of runs.
 - [bugs/](bugs/README.md) has a page for each bug that was fixed by itself.
@@ -18,6 +18,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [No store request before a hand-over](tags-without-a-commit.md) | Current |
 | [An outage of the store is no failure of a member](store-outages.md) | Current |
 | [The cost of a database restart, and of idle ownership checks](database-restarts.md) | Current |
+| [What delays a recovery on real sockets](recovery-load.md) | Current |
 | [Gaps in outcomes, reports and order](ownership-gaps.md) | Current |
 | [Flagging repeats without the sender's word](unflagged-repeats.md) | Current |
 | [Backups that are older than the kept streams](evicted-streams.md) | Superseded by [receipt-rows](receipt-rows.md) |
@@ -29,6 +30,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Cancellation, expiry and headers](cancellation.md) | Its rule for expiry is superseded by [expiry](expiry.md) |
 | [Retries](retries.md) | Current |
 | [Priority](priority.md) | Current |
+| [Resubmissions on another connection after a revert](group-resubmissions.md) | Current |
 | [Wire version 5 and soname 0.3](wire-version-5.md) | Current |
 | [Fingerprints decide whose verdict a sender hears](fingerprints.md) | Current, and continued by [stream-moves](stream-moves.md) |
 | [`receipts_lost` compares states, not histories](receipts-lost-compares-states.md) | Current |
@@ -88,6 +90,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | --- | --- |
 | [The log: two files that take turns](log-format.md) | Current |
 | [An outbox bounded by its disk](outbox-segments.md) | Current |
+| [Retained messages in the outbox](retention.md) | Current |
 | [A receipt store is a table of versioned rows](receipt-rows.md) | Current |
 | [Old rows of a receipt directory stay on disk](receipt-directory.md) | Current |
 | [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
@@ -102,6 +105,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Foreign keys and pragmas in a SQLite consumer](sqlite-foreign-keys.md) | Current |
 | [Restoring a SQLite store](sqlite-restores.md) | Current |
 | [A copy of a SQL store](store-location.md) | Current |
+| [Generations of a receipt store](store-generations.md) | Current |
 | [Which failed statements reject a message](failure-attribution.md) | Current |
 | [An earlier log format is imported whole or refused](earlier-log-formats.md) | Current |
 | [An audit log is complete only while it is open](audit-closed-gaps.md) | Current |
@@ -138,6 +142,9 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The file history is complete only since it was opened](file-history.md) | Current |
 | [Statistics of a whole backlog](backlog-statistics.md) | Current |
 | [The member list and the reports of gateways](fleet-state.md) | Current |
+| [Replay: finished messages become pending again](replay.md) | Current |
+| [Telling when a replay is complete](replay-progress.md) | Current |
+| [One command runs a group on one host](local-cluster.md) | Current |
 
 ## Testing and the lab
 
@@ -146,10 +153,12 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The deterministic simulator](simulator.md) | Current |
 | [An oracle that models the disks](simulator-oracle.md) | Current |
 | [The simulator under fenced ownership](simulator-ownership.md) | Current |
+| [Replay in the simulator](replay-simulation.md) | Current |
 | [Bugs that the simulator found](simulator-bugs.md) | Current |
 | [The Spin model of attach, receipts and outcomes](protocol-model.md) | Current |
 | [Fuzzing the state machines through a real peer](fuzzing.md) | Current |
 | [The independent check](independent-check.md) | Current |
+| [External regression scripts that no longer hold](regression-scripts.md) | Current |
 | [Records, checker and floor](checker-and-floor.md) | Current |
 | [What the checkers excuse](checker-exemptions.md) | Current |
 | [The link emulator](emulator.md) | Current |

@@ -22,8 +22,11 @@ The time since the opening comes from `CLOCK_BOOTTIME`. With a stored wall time,
 
 ## A first start cannot be proved
 
-The README's first `send README.md` prints "possibly again", because the file is older than the receiver. A new directory cannot prove that the file is new: it equals a deleted one, and
+The README's first `send README.md` printed "possibly again", because the file is older than the receiver. A new directory cannot prove that the file is new: it equals a deleted one, and
 `test_repeat_is_flagged_after_the_directory_was_deleted` needs the flag there. A certificate's start time is no proof either, since a renewal keeps the sender's name. The flag stays.
+
+The manual's first transfers now send standard input. Each pipe has a random id, so it is provably new, even if `send` starts before `receive`. Writing a file after `receive &` would race with the receiver's start.
+`tests/manual/test_first_steps.py` runs those commands, and checks that a true repeat keeps its flag.
 
 ## Replaced tests
 

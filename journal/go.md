@@ -71,4 +71,14 @@ directory's descriptor, and with it the lock, until its `exec`. The library now 
 ## An outcome that the example printed twice
 
 The gateway example ended with `Shutdown` alone. In 8 of 470 runs on a busy host, the next start printed a recovered outcome again, because the process had exited before its last acknowledgement
-was stored. With a deferred `Close`, none of 720 runs did. The acknowledgement probably falls inside the native close; whether `Shutdown` itself should store it is open.
+was stored. With a deferred `Close`, none of 720 runs did. The acknowledgement came after the native close, and nothing waited for its write.
+
+A further native `close` now waits up to 1 s for that write. `Shutdown` calls it after the handler, `Acknowledge` calls it for the last outcome of a stopped sender, and Python's exit handler
+already called it. The example again ends with `Shutdown` alone. Java's `close`, `pullwire_sender_free` and the C++ destructor already waited.
+
+| Rejected option | Reason |
+| --- | --- |
+| `Shutdown` also closes | Outcomes could no longer be received and acknowledged after it. |
+| Each acknowledgement after the close waits for the disk | A loop over the remaining outcomes would take one sync for each. |
+
+A first test reopened the outbox after `Shutdown`, and mostly passed without the change, because opening takes longer than the sync. The tests now probe the directory's lock.

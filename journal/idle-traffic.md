@@ -69,8 +69,12 @@ Simulated with the budget of 259 MB and without lanes, MB in 30 days, at the rat
 
 The last row is not bounded: its sessions stay open and repeat their attaches, so that the end of the outage is noticed at once.
 
-## An open failure
+## Two ways to waste the turns
 
-Fault seed 930094093 fails P5 at `541d74d`, one of two failures in 100,000 seeds. A copy of an outbox starts with no message, on one backup path with a round trip of 600 ms. It attaches to one receiver
-and gets `outbox_behind` there. Each handshake with the other receiver and its standby gets no answer, with timeouts that grow to 5 s, until the run ends 60 s after the last fault. The report for that
-connection is therefore missing. The budget of failing handshakes on a backup is the suspect; it was not traced.
+Two of 100,000 fault seeds failed at `541d74d`. In both, an idle sender had only a backup uplink, where a whole handshake costs a turn of about 165 s.
+
+- **Seed 930094093: a turn began 0.1 s before its attempt's timeout,** on a path with a round trip of 0.6 s. The receiver answered, the connection had gone on to its standby, and the answer's bytes
+  postponed the next turn beyond the end of the run. A late answer now refunds the turn, once. Exempting a sender that has no other uplink would have passed the seed too, but not one whose other uplink is cut.
+- **Seed 930028794: the queue was not fair.** A lane at a draining member asks the better candidates in order, once in up to 64 s. A client left the queue after 4 s without a request, so the
+  two wrong entries at the top of the ranking got every turn, and the working third got none. On a backup, a client now keeps its position for 2 minutes. Keeping it for the length of the latest turn was tried first,
+  and passed the seed, but the turn after an unanswered probe is shorter than a round. On other uplinks the pause of 1% needs no turn, so nothing starves there.

@@ -143,4 +143,4 @@ message would add a round trip and a transaction to that message, and the compar
 Lanes therefore still do worse than a fixed group in `group-failover`. Each run had a p99 of 1.3 to 2.4 s in its first three seconds, before any fault, and 7,100 to 7,800 reconnects.
 In the two slow runs, the second fault cost as much as the first. The widening at the start is the first thing to trace. Storing the width in the outbox, so that a start needs no move, is untried.
 
-Fault seed 930028794 fails rule L3 at `7f4d892`: all messages are delivered, but lane 0 does not reach its member within 10 minutes. The list has entries whose addresses lead to other members. It was not traced.
+Fault seed 930028794 failed rule L3 at `7f4d892`. Its cause was [the queue of handshakes](idle-traffic.md#two-ways-to-waste-the-turns).

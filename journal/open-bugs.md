@@ -22,6 +22,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `UnorderedMessageWaitsBehindOneThatFillsTheBuffer` | Tester, operations | Each unloaded message keeps 256 bytes of `send_buffer`, so the large one is never loaded. No fix was tried. |
 | `VeryLongRoundTripNeverConnects` | A reviewer (a model) | A receiver keeps an idle handshake, and an unauthenticated TCP connection, for [a fixed 10 s](bugs/long-round-trip.md). The test covers UDP. |
 | `ReflinkCopyStallsOutboxOnFullDisk` | Developer, outbox | An overwrite of [shared extents](bugs/outbox-reserve-missing.md) needs space, and only an opening or a growing file unshares them. A check at each commit would miss a copy that is made on a full disk. The test imitates XFS. |
+| None: `flush` on a full disk without acknowledgements | Tester, groups | An unacknowledged outcome is in both copies of the records of both journal files, so a reply of 1,000 bytes needs over 4 KB, and its message of 2 KiB frees less. Storing it once would only move that limit. Reserving room for the largest reply would take over 4 KB for each message. No fix was tried. |
 | `network_collapse` | Developer, random networks | [The backoffs](bugs/shared-buffer-overflows.md) need four lossy senders, and time. About 1 of 2,000 networks still drops over 20%; that page lists the attempts. |
 | `MessageWaitsForTwoHungMembers` | Developer, groups | Trying the third member was [undone](bugs/group-stays-at-hung-member.md): a message that hangs its handler looks the same, and stopped every member. That page has the proof for members that have taken the message. |
 | `SlowFailurePullsBacklog` | Tester, network fixes | [The successors](bugs/evicted-backlog-pulled-again.md) follow a message that is held for 2 s, since the application may wait for them. A hold time that grows with each failure was not built: that page shows how it could stop such an application. |
@@ -32,10 +33,13 @@ Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| Writes after the application's own `COMMIT` behind a pooler | The pooler gives the next statement to a session without the consumer's guards. Untried: a wrapper of the driver that refuses statements once the session is outside a transaction. |
-| An unflagged resubmission on another lane after a revert | That lane's session may have no packet of the discarded run, so neither of its ends sees the revert. Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
+| An unflagged resubmission after a revert within a second | [No end has evidence of that revert](group-resubmissions.md#what-remains). Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
+| A false loss after a partial replay and a failback | By reasoning only; no seed shows it. [The restored lineage](replay.md#diverged-copies-of-a-store) marks every later outcome as diverged, also one from a commit that both copies have. Such a message is listed if it is discarded or evicted. Comparing fingerprints before a discard is untried. |
+| Early eviction after a start with a clock that is ahead | The age of a retained message includes the wall time between two runs. Untried: counting only the time while the outbox is open. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
+| A lane stays at an inactive member | The simulator, seeds 9000000302379 and 9000000315434, each with a greedy sender. The return probe succeeds, and `FailoverPolicy::decide_return` refuses because of the target's peak wait. It does not consider that the current member is inactive. No fix was tried. |
+| The same on a backup uplink | The simulator, seed 9000000308424. The handshakes of the return probes time out after 5 s. Unconfirmed: without detached messages, `HandshakeLimiter` needs a turn for a backup uplink, and the probe ends before it gets one. No fix was tried. |
 
 ## Closed by the rules of wire version 5
 

@@ -22,7 +22,7 @@ The same check found that the connections of a group, and the two of a plain con
 lane was not flagged, with or without priorities. They now share it after every reply. `ResubmissionRevertTest` has the four cases.
 
 Holding all connections at every later attach was not built. It would delay each failover by the slowest attach, and would still leave a case: a session that has no packet of the discarded run
-continues without an attach, before another member can tell the sender of the revert.
+continues without an attach, before another member can tell the sender of the revert. [A later rule](group-resubmissions.md) holds them only after evidence of a revert.
 
 ## The outbox's writes
 
@@ -33,6 +33,27 @@ continues without an attach, before another member can tell the sender of the re
 | A bound that follows the measured commits | Chosen. It is what the disk writes in 25 ms plus two syncs, applies to reads too, and only once a lane is open. |
 
 On a simulated disk of 20 MB/s that is writing and reading 60 MB, an urgent message takes at most 84 ms, against 24 ms when idle, and over 230 ms without the bound.
+
+## The last stored tag
+
+At first `last_stored_tag` covered both classes. A high message could pass a normal `send` that waited for room, and an application that continued after that tag lost the normal message.
+
+| Option | Judgement |
+| --- | --- |
+| One tag that stays below every refused or waiting `send` | Not built. It needs a new outbox record, and misses a message whose `send` has not begun, as when one thread for each class reads the same table. |
+| A tag for each class, also with `increasing_tags` | Chosen. It is true for any interleaving, and the outbox already had both values. `Group` gains `get_last_high_priority_tag`. |
+
+The price falls on a program with one counter for both classes, which must start it above both tags. Writes still keep the order of acceptance, so the higher tag covers every accepted message.
+The simulator checks both properties; the planted bug `last_stored_tag_covers_both_priorities` fails at seed 544.
+
+## A plain connection that joins a group
+
+Its pending high messages stay on `MEMBER/urgent`, and new ones take `GROUP/urgent`. In `UrgentOrderTest`, ten small new messages were handed over before ten recovered ones of 100 kB.
+
+| Option | Judgement |
+| --- | --- |
+| Refuse a high `send` until the former lane has drained, as for a moved key | Not built. A gateway that is offline could accept no payment. |
+| Accept it, and let the group's lane attach but not transmit until then | Chosen. It stores nothing, since each start finds the same pending messages. An unordered high message waits too. |
 
 ## Memory and the hand-over
 

@@ -35,6 +35,37 @@ gave two false `delivered`. The query now also compares the server's start time 
 **`apply` has a timeout.** libpq connections have TCP timeouts of 3 s. A driver's socket is out of reach, and a worker would wait
 for a host without power for 15 minutes. `statement_timeout` therefore limits each call of `apply`. A batch that is too slow is halved.
 
+## An `apply` that ends its transaction behind a pooler
+
+**Problem.** The [guard in the server](bugs/statements-outside-consumer-transaction.md) makes the session read-only once the transaction has ended. A pooler in transaction mode
+takes that session back at the same moment. The next write of `apply` ran in another session and committed, and the read-only session went to other clients.
+With PgBouncer 1.18, the first tests repeated 9 of 11 rows with each Go driver, and 12 of 12 with pgjdbc. C++ on libpq, and so C and Python, had the same bug.
+
+**Decision.** The text never reaches the server. One lexer, `postgres_lexer`, finds `COMMIT`, `END`, `ABORT`, `ROLLBACK` without `TO`, and `PREPARE TRANSACTION` in any statement of a text.
+`BatchTransaction`, Go and Java refuse such a text, and fail the batch even if `apply` ignores the error. That takes no round trip. A test compares the lexer with the server.
+
+| Option | Result |
+| --- | --- |
+| Checking the transaction status before each statement | The session is already read-only in the pool by then, `ROLLBACK; BEGIN` hides the end, and neither `database/sql` nor JDBC has the status. It is used only after `UseDriverConn` with pgx, where no text is visible. |
+| Ending the session when the transaction ends | Not built. The held cursor could do that for a commit, but no SQL runs between a rollback and `ReadyForQuery`. |
+| A setting that the pooler carries to the next session | Not built. PgBouncer 1.18 tracks five, and none forbids writes. |
+| A type of the module's own instead of `*sql.Tx` | Not built. Existing functions and generated code take `*sql.Tx`. |
+| A wrapper of the driver's connection, in an `sql.DB` of its own | Chosen for Go. It also sees `tx.Commit` and `tx.Rollback`. The cost is that `tx.Stmt` refuses the statements of the application's pool. |
+
+The consumer's own `COMMIT` also released a read-only session if a deferred constraint failed it. The script before a driver's commit now ends with `SET CONSTRAINTS ALL IMMEDIATE`, so that
+error comes inside the transaction. The first test of that could not fail: PgBouncer does not pass the setting's `ParameterStatus` on to another client. It now tries a write.
+
+**Limits.** A serialization failure in the commit can still release a read-only session; this follows from the code, and was not reproduced. Statements within one use of the driver's own connection
+have only the guard in the server.
+
+**What an independent check found.**
+
+- `SET CONSTRAINTS ALL IMMEDIATE` is not what `COMMIT` does. A deferred trigger that wrote a debit and a credit row had its deferred balance check run after the first, so a valid message was rejected.
+  The statement now runs only if the database has no deferrable trigger of the application. With such a trigger, a violation releases a read-only session again, which is the lesser fault.
+- Three kinds of text passed the lexer: a string that continues an `E''` string on the next line, `begin atomic` as a column and its alias in a `CREATE`, and `\'` with `standard_conforming_strings` off.
+  The first two committed a row without a receipt behind PgBouncer. The lexer cannot know that setting, so it now reads a text that has a backslash in both ways, and ignores a reading whose quotes have no end.
+  Of 60,000 random texts that were dense in quotes and backslashes, half for each setting, the lexer then missed 0 endings instead of 169, and refused 39 valid texts instead of 124.
+
 ## What the existing suites found
 
 - `ROLLBACK; RESET ...; BEGIN` followed by the driver's rollback left the session read-only. In a script, a `BEGIN` includes the

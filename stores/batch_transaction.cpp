@@ -98,6 +98,10 @@ void BatchTransaction::append_statement(Statement statement) {
   if (statement.text.find('\0') != std::string::npos) {
     keep_error({ErrorCode::invalid_argument, "the text of a statement has a NUL character"});
   }
+  if (const auto has_transaction_end = rows_.get_dialect().has_transaction_end;
+      has_transaction_end != nullptr && has_transaction_end(statement.text)) {
+    keep_error({ErrorCode::storage, "apply must not end its transaction"});
+  }
   rows_.queue_statement(std::move(statement));
 }
 

@@ -1,6 +1,8 @@
 // The functions of pullwire/sql_driver.h.
 #include "c_api.hpp"
+#include "c_api/store_calls.hpp"
 #include "postgres_driver_connection.hpp"
+#include "postgres_lexer.hpp"
 #include "postgres_store.hpp"
 #include "pullwire/postgres.hpp"
 
@@ -106,9 +108,23 @@ pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_d
   });
 }
 
+pullwire_status pullwire_postgres_promote_driver_store(const pullwire_sql_driver* driver,
+                                                       pullwire_promotion_mode mode) {
+  return call_guarded([&] {
+    postgres::SharedDriver shared = postgres::read_driver(driver);
+    const auto store_id =
+        postgres::promote_driver_store(std::move(shared), read_promotion_mode(mode));
+    return store_id ? Status() : store_id.error();
+  });
+}
+
 uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transaction) {
   const postgres::DriverConnection* connection = find_connection(transaction);
   return connection != nullptr ? connection->get_lent_connection() : 0;
+}
+
+int pullwire_postgres_has_transaction_end(const char* text, size_t size) {
+  return text != nullptr && postgres::has_transaction_end({text, size}) ? 1 : 0;
 }
 
 pullwire_status pullwire_transaction_fail(pullwire_transaction* transaction,

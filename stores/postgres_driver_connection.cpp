@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "postgres_driver_text.hpp"
+#include "postgres_lexer.hpp"
 #include "postgres_values.hpp"
 #include "sql_transaction.hpp"
 
@@ -30,6 +31,16 @@ constexpr const char* kCheckReplicas = R"sql(
         WHERE start_time <> $2 OR (current_setting('synchronous_standby_names') <> ''
                                    AND current_setting('max_wal_senders') <> '0')
         OFFSET 0) AS settings)sql";
+
+/// Runs before the driver's commit, whose failure would return the session to a pooler while the
+/// guard has it read-only. It is equivalent to the commit's checks only without the application's
+/// deferrable triggers: their writes would be checked after each statement instead of at the end.
+constexpr const char* kCheckBuiltInConstraints = R"(
+  DO $$ BEGIN
+    IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal) THEN
+      SET CONSTRAINTS ALL IMMEDIATE;
+    END IF;
+  END $$)";
 
 bool begins_transaction(const sql::Statement& statement) {
   return statement.text.starts_with("BEGIN");
@@ -122,7 +133,9 @@ Result<std::vector<sql::Row>> DriverConnection::run_in_order(Statements statemen
   const sql::Statement& last = statements.back();
   const Statements others = statements.first(statements.size() - 1);
   if (has_driver_transaction_ && last.text == "COMMIT") {
-    if (const Status status = run_scripts(others); !status) {
+    std::vector<sql::Statement> script(others.begin(), others.end());
+    script.push_back({.text = kCheckBuiltInConstraints, .is_instant = true});
+    if (const Status status = run_scripts(script); !status) {
       return status.error();
     }
     has_driver_transaction_ = has_transaction_block_ = false;

@@ -4,103 +4,15 @@
 #include <charconv>
 
 #include "postgres_errors.hpp"
+#include "postgres_lexer.hpp"
 #include "postgres_values.hpp"
 
 namespace pullwire::postgres {
 namespace {
 
-constexpr std::size_t kNoEnd = std::string_view::npos;
 constexpr std::size_t kTextIndex = 3;
 /// By the index of the alternative in sql::Value. A text travels as its bytes.
 constexpr std::array<const char*, 5> kTypeNames{"bytea", "int8", "float8", "bytea", "bytea"};
-
-bool is_digit(char character) {
-  return character >= '0' && character <= '9';
-}
-
-bool is_word_character(char character) {
-  return (character >= 'a' && character <= 'z') || (character >= 'A' && character <= 'Z') ||
-         is_digit(character) || character == '_' || static_cast<unsigned char>(character) >= 0x80;
-}
-
-bool is_keyword(std::string_view token, std::initializer_list<std::string_view> keywords) {
-  return std::ranges::any_of(keywords, [&](std::string_view keyword) {
-    // Each keyword has only lower-case letters.
-    return std::ranges::equal(token, keyword, {}, [](char character) { return character | 0x20; });
-  });
-}
-
-/// `text` has a quote at `start`.
-std::size_t find_quote_end(std::string_view text, std::size_t start, bool has_escapes) {
-  for (std::size_t index = start + 1; index < text.size(); ++index) {
-    const bool is_quote = text[index] == text[start];
-    if (is_quote && !text.substr(index + 1).starts_with(text[start])) {
-      return index + 1;
-    }
-    index += is_quote || (has_escapes && text[index] == '\\') ? 1 : 0;
-  }
-  return kNoEnd;
-}
-
-std::size_t find_comment_end(std::string_view text) {
-  for (std::size_t index = 2, depth = 1; index < text.size(); ++index) {
-    const std::string_view pair = text.substr(index, 2);
-    if (pair == "/*" || pair == "*/") {
-      depth = pair == "/*" ? depth + 1 : depth - 1;
-      ++index;
-    }
-    if (depth == 0) {
-      return index + 1;
-    }
-  }
-  return kNoEnd;
-}
-
-/// Returns the size of the word, parameter, quoted text, comment or other character that `text`
-/// begins with.
-std::size_t get_token_size(std::string_view text) {
-  const auto skip = [&](auto is_skipped) -> std::size_t {
-    return std::find_if_not(text.begin() + 1, text.end(), is_skipped) - text.begin();
-  };
-  if (text.starts_with("--")) {
-    return std::min(text.find_first_of("\r\n"), text.size());
-  }
-  if (text.starts_with("/*")) {
-    return find_comment_end(text);
-  }
-  if (text[0] == '\'' || text[0] == '"') {
-    return find_quote_end(text, 0, false);
-  }
-  if (text.starts_with("E'") || text.starts_with("e'")) {
-    return find_quote_end(text, 1, true);
-  }
-  if (text[0] != '$') {
-    return is_word_character(text[0]) ? skip([](char character) {
-      return is_word_character(character) || character == '$';
-    })
-                                      : 1;
-  }
-  const std::size_t tag_size = skip(is_word_character);
-  if (skip(is_digit) > 1 || !text.substr(tag_size).starts_with('$')) {
-    return skip(is_digit);
-  }
-  const std::size_t end = text.find(text.substr(0, tag_size + 1), tag_size + 1);
-  return end == kNoEnd ? kNoEnd : end + tag_size + 1;
-}
-
-/// Returns nothing if a quote or a comment has no end.
-std::optional<std::vector<std::string_view>> split_tokens(std::string_view text) {
-  std::vector<std::string_view> tokens;
-  while (!text.empty()) {
-    const std::size_t size = get_token_size(text);
-    if (size == kNoEnd) {
-      return std::nullopt;
-    }
-    tokens.push_back(text.substr(0, size));
-    text.remove_prefix(size);
-  }
-  return tokens;
-}
 
 /// Appends the text format of a value that is not NULL. `hex_prefix` begins that of a BYTEA.
 void append_value(const sql::Value& value, std::string_view hex_prefix, std::string& output) {
@@ -139,7 +51,7 @@ class StatementWriter {
     const std::size_t scalar_count = statement.parameters.size();
     const std::size_t column_count = statement.batch.empty() ? 0 : statement.batch.front().size();
     for (const std::string_view token : *tokens) {
-      if (token.size() < 2 || token[0] != '$' || !is_digit(token[1])) {
+      if (!is_parameter(token)) {
         output_ += has_question_marks_ && token == "?" ? "??" : token;
         continue;
       }
@@ -206,29 +118,6 @@ class StatementWriter {
 };
 
 }  // namespace
-
-bool returns_rows(std::string_view text) {
-  const auto tokens = split_tokens(text).value_or(std::vector<std::string_view>());
-  bool has_with_clause = false;
-  bool changes_rows = false;
-  int depth = 0;
-  for (const std::string_view token : tokens) {
-    depth += static_cast<int>(token == "(") - static_cast<int>(token == ")");
-    if (depth != 0 || !is_word_character(token[0])) {
-      continue;
-    }
-    if (changes_rows ? is_keyword(token, {"returning"})
-                     : is_keyword(token, {"select", "values", "table"})) {
-      return true;
-    }
-    changes_rows = changes_rows || is_keyword(token, {"insert", "update", "delete", "merge"});
-    has_with_clause = has_with_clause || is_keyword(token, {"with"});
-    if (!changes_rows && !has_with_clause) {
-      return false;
-    }
-  }
-  return false;
-}
 
 Status append_to_script(const sql::Statement& statement, std::string& script) {
   script += script.empty() ? "" : ";";

@@ -12,9 +12,6 @@ struct DriverQuery {
   std::vector<std::string> parameters;
 };
 
-/// Whether `text` is a query, or changes rows and has a RETURNING clause.
-bool returns_rows(std::string_view text);
-
 /// Appends `statement` to `script`, with its parameters as literals. Texts and blobs are in
 /// hexadecimal, so that no value can end its literal. These two functions fail if a parameter is
 /// missing, or if a quote or a comment has no end.

@@ -38,6 +38,7 @@ class WorkerTransaction final : public LogTransaction {
   Status roll_back_apply();
 
   Result<std::vector<Row>> run_statements() override;
+  using LogTransaction::get_dialect;
 
  private:
   Status handle_wait(Duration wait_time) override;

@@ -53,7 +53,8 @@ func readCompletion(source *C.pullwire_completion) *Completion {
 
 // Acknowledge lets the outbox forget the outcome. Until then it counts against the send buffer, and
 // a directory outbox reports it again after a restart. It does nothing the second time, or after
-// [Sender.Close].
+// [Sender.Close]. After [Sender.Shutdown], the call for the last outcome waits up to 1 s for the
+// outbox to store the acknowledgements.
 func (c *Completion) Acknowledge() { AcknowledgeAll([]*Completion{c}) }
 
 // AcknowledgeAll acknowledges each of completions, at less cost than single calls.
@@ -69,6 +70,10 @@ func AcknowledgeAll(completions []*Completion) {
 				handles, handleCount := borrowSlice(sender.completions.takeHandles(completions[:count]))
 				return C.pullwire_completion_acknowledge_all_with_error(handles, handleCount, e)
 			})
+			// The process may exit next. A further close waits for the disk.
+			if sender.finished.isSet() && !sender.completions.hasHandles() {
+				_ = sender.closeWithin(0, sender.closeNative)
+			}
 		}
 		completions = completions[count:]
 	}

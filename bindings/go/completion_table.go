@@ -96,6 +96,12 @@ func (table *completionTable) takeHandles(completions []*Completion) []*C.pullwi
 	return handles
 }
 
+func (table *completionTable) hasHandles() bool {
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	return len(table.handles) != 0
+}
+
 func (table *completionTable) freeHandles() {
 	table.mutex.Lock()
 	defer table.mutex.Unlock()

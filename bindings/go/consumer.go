@@ -13,7 +13,8 @@ import (
 )
 
 // ApplyFunc applies messages, in order, with statements on tx. The consumer commits tx together
-// with the messages' receipts; the function must not commit it or roll it back.
+// with the messages' receipts. A call or a statement that would end tx is refused, and fails the
+// batch. Prepare statements with tx.PrepareContext; tx.Stmt does not accept those of the pool.
 //
 // It runs concurrently for different senders, and again after a rollback, so it must have no effect
 // outside tx. After an error or a panic the batch is split until the failing message is alone. That
@@ -187,18 +188,18 @@ type applyCall struct {
 
 // UseDriverConn lets an [ApplyFunc] use its transaction through the driver's own API, for example
 // for CopyFrom or SendBatch of pgx. ctx must derive from that of the ApplyFunc. As in sql.Conn.Raw,
-// use must not keep driverConn; nor may it use tx.
+// use must not keep driverConn; nor may it use tx, or end the transaction.
 func UseDriverConn(ctx context.Context, use func(driverConn any) error) error {
 	call, exists := ctx.Value(applyCallKey{}).(*applyCall)
 	if !exists {
 		return newArgumentError("ctx is not that of an ApplyFunc")
 	}
-	return call.connection.conn.Raw(func(driverConn any) error {
+	return call.connection.conn.Raw(func(any) error {
 		// Raw excludes a commit and a rollback, so use cannot run outside the transaction.
 		if call.hasEnded.Load() || call.connection.ctx.Err() != nil {
 			return sql.ErrTxDone
 		}
-		return use(driverConn)
+		return call.connection.guard.useUnguarded(use)
 	})
 }
 
@@ -212,6 +213,9 @@ func (c *Consumer) runApply(connection *sqlConnection, messages []*BatchMessage)
 	}
 	select {
 	case err := <-result:
+		if connection.guard.hasRefused.Load() && err == nil {
+			return transactionEndError{}
+		}
 		return err
 	case <-connection.ctx.Done():
 	case <-c.receiver.closing.done:

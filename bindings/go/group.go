@@ -20,9 +20,11 @@ type GroupOptions struct {
 // Group sends messages to several receivers as to one. It ends with its Sender.
 type Group struct {
 	destination
-	connections      []*Connection
-	lastStoredTag    uint64
-	hasLastStoredTag bool
+	connections            []*Connection
+	lastStoredTag          uint64
+	hasLastStoredTag       bool
+	lastHighPriorityTag    uint64
+	hasLastHighPriorityTag bool
 }
 
 // ConnectGroup returns at once, like Connect. The sender needs an OutboxDirectory or an OutboxName.
@@ -51,6 +53,9 @@ func (s *Sender) wrapGroup(handle *C.pullwire_group) *Group {
 	var tag C.uint64_t
 	group.hasLastStoredTag = bool(C.pullwire_group_get_last_stored_tag(handle, &tag))
 	group.lastStoredTag = uint64(tag)
+	var highPriorityTag C.uint64_t
+	group.hasLastHighPriorityTag = bool(C.pullwire_group_get_last_high_priority_tag(handle, &highPriorityTag))
+	group.lastHighPriorityTag = uint64(highPriorityTag)
 	for {
 		connection := C.pullwire_group_get_connection(handle, C.size_t(len(group.connections)))
 		if connection == nil {
@@ -60,10 +65,15 @@ func (s *Sender) wrapGroup(handle *C.pullwire_group) *Group {
 	}
 }
 
-// LastStoredTag returns the highest tag that the outbox had for the group when the sender was
-// opened, or 0 and false. Continue after it.
+// LastStoredTag returns the highest tag of PriorityNormal that the outbox had for the group when
+// the sender was opened, or 0 and false. Continue the messages of that priority after it.
 func (g *Group) LastStoredTag() (tag uint64, exists bool) {
 	return g.lastStoredTag, g.hasLastStoredTag
+}
+
+// LastHighPriorityTag is like LastStoredTag, for the messages with PriorityHigh.
+func (g *Group) LastHighPriorityTag() (tag uint64, exists bool) {
+	return g.lastHighPriorityTag, g.hasLastHighPriorityTag
 }
 
 // Connections returns the lanes or the members' connections in order, and then the former

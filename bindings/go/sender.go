@@ -40,6 +40,9 @@ type SenderOptions struct {
 	OutboxName string
 	// OutboxMaxSize bounds the messages in the directory. The default is 128 GiB.
 	OutboxMaxSize int64
+	// OutboxRetention is how long the directory keeps a finished message for a replay. It is 0 by
+	// default, because payloads are not encrypted on the disk. See docs/replay.md.
+	OutboxRetention time.Duration
 	// Uplinks default to the interfaces with a default route.
 	Uplinks []Uplink
 	// MaxMessageSize defaults to 4 MiB.
@@ -127,6 +130,7 @@ func (a *arena) copySenderOptions(options *SenderOptions, callbacks *endpointCal
 		outbox_in_memory: C.bool(options.OutboxInMemory),
 		outbox_name:      a.copyString(options.OutboxName),
 		outbox_max_size:  a.checkSize("OutboxMaxSize", options.OutboxMaxSize),
+		outbox_retention: C.int64_t(options.OutboxRetention),
 		max_message_size: a.checkSize("MaxMessageSize", options.MaxMessageSize),
 		compression:      C.uint64_t(options.Compression),
 		arbitrary_tags:   C.bool(options.ArbitraryTags),
@@ -253,16 +257,26 @@ func (s *Sender) flush(ctx context.Context, begin func(**C.pullwire_flush, *C.pu
 
 // Shutdown refuses new messages, waits until every message has an outcome or ctx ends, and stops
 // the sender. What is left stays in a directory outbox; in memory, it ends as NotDelivered or
-// Unknown. It then waits for HandleCompletion in the same way. Completions can still be received and
-// acknowledged, until Close.
+// Unknown. It then waits in the same way for HandleCompletion, and for the outbox to store the
+// acknowledgements. Completions can still be received and acknowledged, until Close.
 func (s *Sender) Shutdown(ctx context.Context) error {
 	s.stopping.set()
 	err := s.drain(ctx, s.closeNative, func() { _ = s.closeWithin(0, s.closeNative) })
 	s.waitUntilFinished()
-	if handlerError := s.completionHandler.waitUntilIdle(ctx); err == nil {
-		err = handlerError
+	handlerError := s.completionHandler.waitUntilIdle(ctx)
+	// A further close waits for the disk to store the acknowledgements since the first.
+	storeError := s.closeWithin(0, s.closeNative)
+	if err != nil {
+		return err
 	}
-	return err
+	if errors.Is(storeError, ErrTimeout) {
+		storeError = s.repeatUntilDone(ctx, s.closeNative)
+	}
+	// A concurrent Close has stored them too.
+	if handlerError != nil || errors.Is(storeError, ErrClosed) {
+		return handlerError
+	}
+	return storeError
 }
 
 func (s *Sender) closeNative(timeout C.int64_t, e *C.pullwire_error) C.pullwire_status {

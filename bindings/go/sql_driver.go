@@ -8,7 +8,6 @@ import "C"
 import (
 	"context"
 	"database/sql"
-	"database/sql/driver"
 	"errors"
 	"fmt"
 	"reflect"
@@ -19,11 +18,27 @@ import (
 
 // An sqlConnection is used by one thread of the library at a time; any thread may call cancel.
 type sqlConnection struct {
-	conn   *sql.Conn
-	ctx    context.Context
-	cancel context.CancelFunc
+	guard *guardedConn
+	// conn is the only connection of db, and uses guard.
+	db   *sql.DB
+	conn *sql.Conn
+	// ctx is for Apply, and libraryCtx for the library's own statements. cancel ends both.
+	ctx, libraryCtx context.Context
+	cancel          context.CancelFunc
 	// Nil outside the transaction of Apply.
 	tx *sql.Tx
+}
+
+func newSQLConnection(pooled *sql.Conn) (*sqlConnection, error) {
+	guard, err := guardConn(pooled)
+	if err != nil {
+		return nil, err
+	}
+	c := &sqlConnection{guard: guard, db: sql.OpenDB(guard)}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.libraryCtx = context.WithValue(c.ctx, libraryCallKey{}, true)
+	c.conn, err = c.db.Conn(c.ctx)
+	return c, err
 }
 
 type statementRunner interface {
@@ -68,12 +83,14 @@ func pullwireOpenConnection(target C.uintptr_t, timeout C.int64_t, number *C.uin
 		db, _ := findTarget[*sql.DB](target)
 		ctx, cancel := context.WithTimeout(context.Background(), time.Duration(timeout))
 		defer cancel()
-		conn, err := db.Conn(ctx)
+		pooled, err := db.Conn(ctx)
 		if err != nil {
 			return err
 		}
-		connection := &sqlConnection{conn: conn}
-		connection.ctx, connection.cancel = context.WithCancel(context.Background())
+		connection, err := newSQLConnection(pooled)
+		if err != nil {
+			return err
+		}
 		*number = C.uint64_t(registerTarget(connection))
 		return nil
 	})
@@ -82,7 +99,7 @@ func pullwireOpenConnection(target C.uintptr_t, timeout C.int64_t, number *C.uin
 //export pullwireExecute
 func pullwireExecute(number C.uint64_t, script *C.char, call *C.pullwire_sql_call) C.int {
 	return runOnConnection(number, call, func(c *sqlConnection) error {
-		_, err := c.selectRunner().ExecContext(c.ctx, C.GoString(script))
+		_, err := c.selectRunner().ExecContext(c.libraryCtx, C.GoString(script))
 		return err
 	})
 }
@@ -92,7 +109,7 @@ func pullwireQuery(number C.uint64_t, text *C.char, parameters **C.char, count C
 	return runOnConnection(number, call, func(c *sqlConnection) error {
 		arguments := readSlice(parameters, count, func(value *C.char) any { return C.GoString(value) })
 		var result []byte
-		if err := c.selectRunner().QueryRowContext(c.ctx, C.GoString(text), arguments...).Scan(&result); err != nil {
+		if err := c.selectRunner().QueryRowContext(c.libraryCtx, C.GoString(text), arguments...).Scan(&result); err != nil {
 			return err
 		}
 		data, size := borrowBytes(result)
@@ -110,6 +127,8 @@ func pullwireRunTransactionStep(number C.uint64_t, step C.bridge_transaction_ste
 		}
 		tx := c.tx
 		c.tx = nil
+		c.guard.mayEnd.Store(true)
+		defer c.guard.mayEnd.Store(false)
 		if step == C.BRIDGE_COMMIT {
 			return tx.Commit()
 		}
@@ -126,10 +145,10 @@ func pullwireAbortConnection(number C.uint64_t) {
 func pullwireCloseConnection(number C.uint64_t) {
 	runOnConnection(number, nil, func(c *sqlConnection) error {
 		targets.Delete(C.uintptr_t(number))
-		// This also rolls tx back, for which Raw waits.
+		// This also ends tx, for which Close waits.
 		c.cancel()
-		// This error makes the pool close the session instead of using it again.
-		return c.conn.Raw(func(any) error { return driver.ErrBadConn })
+		c.conn.Close()
+		return c.db.Close()
 	})
 }
 

@@ -2,6 +2,8 @@
 
 #include <csignal>
 #include <iostream>
+#include <mutex>
+#include <set>
 
 #include "print_log.hpp"
 
@@ -46,6 +48,37 @@ int report_failure(const pullwire::Error& error) {
   return EXIT_FAILURE;
 }
 
+/// The senders that wait after `receipts_lost`, until an operator has reconciled the ledger.
+class WaitingSenders {
+ public:
+  void handle_event(const pullwire::Event& event) {
+    if (event.kind == pullwire::EventKind::receipts_lost) {
+      const std::lock_guard lock(mutex_);
+      names_.insert(event.peer_name);
+    }
+  }
+
+  void acknowledge_reports(pullwire::Receiver& receiver) {
+    const std::lock_guard lock(mutex_);
+    for (const std::string& name : names_) {
+      receiver.acknowledge_lost_receipts(name);
+    }
+    names_.clear();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::set<std::string> names_;
+};
+
+/// After a failure to load `files`, the receiver keeps its credentials.
+void reload_credentials(pullwire::Receiver& receiver, const pullwire::CredentialFiles& files) {
+  const auto credentials = pullwire::Credentials::load_files(files);
+  const pullwire::Status status =
+      credentials ? receiver.set_credentials(*credentials) : credentials.error();
+  print_log(pullwire::LogLevel::info, status ? "reloaded the credentials" : status.error().message);
+}
+
 }  // namespace
 
 int run_aggregator(std::span<char*> arguments, ConsumerFactory open_consumer) {
@@ -54,16 +87,17 @@ int run_aggregator(std::span<char*> arguments, ConsumerFactory open_consumer) {
               << " CERTIFICATE KEY AUTHORITY ADDRESS:PORT DATABASE [PUBLIC_HOST:PORT]...\n";
     return EXIT_FAILURE;
   }
-  const auto credentials =
-      pullwire::Credentials::load_files({arguments[1], arguments[2], arguments[3]});
+  const pullwire::CredentialFiles files{arguments[1], arguments[2], arguments[3]};
+  const auto credentials = pullwire::Credentials::load_files(files);
   if (!credentials) {
     return report_failure(credentials.error());
   }
   // The consumer's threads inherit the mask, so only sigwait gets these signals.
   sigset_t signals;
   sigemptyset(&signals);
-  sigaddset(&signals, SIGINT);
-  sigaddset(&signals, SIGTERM);
+  for (const int signal_number : {SIGINT, SIGTERM, SIGHUP, SIGUSR1}) {
+    sigaddset(&signals, signal_number);
+  }
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   pullwire::ReceiverOptions receiver{
       .credentials = *credentials, .listen = {arguments[4]}, .log = print_log};
@@ -72,17 +106,27 @@ int run_aggregator(std::span<char*> arguments, ConsumerFactory open_consumer) {
     receiver.member = {.group_name = "ledger",
                        .addresses = {arguments.begin() + 6, arguments.end()}};
   }
-  // The log has the events. After receipts_lost the sender waits: in `handle_event`, reconcile the
-  // ledger with the event's `ranges`, then call Receiver::acknowledge_lost_receipts.
-  auto consumer = open_consumer(
-      arguments[5],
-      {.receiver = std::move(receiver), .schema = {kCreateLedger}, .apply = insert_batches});
+  // The log has the events, with the ranges of each `receipts_lost`.
+  WaitingSenders waiting_senders;
+  const auto handle_event = [&](pullwire::Receiver&, const pullwire::Event& event) {
+    waiting_senders.handle_event(event);
+  };
+  auto consumer = open_consumer(arguments[5], {.receiver = std::move(receiver),
+                                               .schema = {kCreateLedger},
+                                               .apply = insert_batches,
+                                               .handle_event = handle_event});
   if (!consumer) {
     return report_failure(consumer.error());
   }
   std::cout << consumer->get_receiver().get_addresses().front() << '\n' << std::flush;
-  int signal_number = 0;
-  sigwait(&signals, &signal_number);
+  for (int signal_number = 0; signal_number != SIGINT && signal_number != SIGTERM;) {
+    sigwait(&signals, &signal_number);
+    if (signal_number == SIGHUP) {
+      reload_credentials(consumer->get_receiver(), files);
+    } else if (signal_number == SIGUSR1) {
+      waiting_senders.acknowledge_reports(consumer->get_receiver());
+    }
+  }
   const pullwire::Status status = consumer->close(std::chrono::seconds(5));
   return status ? EXIT_SUCCESS : report_failure(status.error());
 }

@@ -27,7 +27,9 @@ struct GroupOptions {
 class PULLWIRE_API Group {
  public:
   Group(std::uint32_t index, std::vector<Connection> connections,
-        std::optional<std::uint64_t> last_stored_tag, std::shared_ptr<SenderRuntime> runtime);
+        std::optional<std::uint64_t> last_stored_tag,
+        std::optional<std::uint64_t> last_high_priority_tag,
+        std::shared_ptr<SenderRuntime> runtime);
 
   /// As those of Connection. If a restart with other members has moved the key, its new connection
   /// counts as full until the messages that were recovered for its former one have outcomes.
@@ -45,8 +47,13 @@ class PULLWIRE_API Group {
   std::size_t get_member_index(std::uint64_t key) const;
 
   /// Returns the highest `last_stored_tag` that the outbox had for any of the group's present or
-  /// former connections when the sender was opened. With increasing tags, continue after it.
+  /// former connections when the sender was opened. With increasing tags, continue the messages
+  /// with Priority::normal after it.
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
+  /// As `get_last_stored_tag`, for the messages with Priority::high.
+  std::optional<std::uint64_t> get_last_high_priority_tag() const {
+    return last_high_priority_tag_;
+  }
 
   /// Waits until every message accepted before the call has an outcome.
   Status flush(Duration timeout);
@@ -55,6 +62,7 @@ class PULLWIRE_API Group {
   std::uint32_t index_;
   std::vector<Connection> connections_;
   std::optional<std::uint64_t> last_stored_tag_;
+  std::optional<std::uint64_t> last_high_priority_tag_;
   std::shared_ptr<SenderRuntime> runtime_;
 };
 

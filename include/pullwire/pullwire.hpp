@@ -3,5 +3,6 @@
 
 #include "pullwire/fleet.hpp"
 #include "pullwire/group.hpp"
+#include "pullwire/promotion.hpp"
 #include "pullwire/receiver.hpp"
 #include "pullwire/sender.hpp"

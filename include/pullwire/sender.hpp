@@ -38,8 +38,8 @@ struct SenderOptions {
   std::uint64_t max_message_size = 4_MiB;
   LogCallback log;
   KeyLogCallback key_log;
-  /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
-  /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
+  /// With true, the reports `receipts_lost`, `outbox_behind` and `outcome_changed` come again after
+  /// each restart until `acknowledge_reports`. With false, the next `poll_events` does that.
   bool explicit_acknowledgement = false;
   /// After EventKind::outbox_behind, a message is flagged as a possible repeat if its tag is at
   /// most the highest that had taken effect. Set it to false if tags are hashes or start again.
@@ -105,13 +105,12 @@ struct RecoveredState {
   /// Priority::high come last. For a backlog above 64 MiB they are read from the disk by each call,
   /// and lack those whose outcomes have been acknowledged since.
   std::vector<std::uint64_t> pending_tags;
-  /// The highest tag that was ever stored. No message was stored ahead of an earlier one, whatever
-  /// its priority. Without `increasing_tags`, it is that of the latest message with
-  /// Priority::normal.
+  /// The highest tag that was ever stored with Priority::normal; without `increasing_tags`, the
+  /// latest. Either class can run ahead of the other, so continue each after its own tag.
   std::optional<std::uint64_t> last_stored_tag;
   /// Set if that read failed; `pending_tags` is then empty.
   std::optional<Error> error;
-  /// As `last_stored_tag`, for the messages with Priority::high alone.
+  /// As `last_stored_tag`, for the messages with Priority::high.
   std::optional<std::uint64_t> last_high_priority_tag;
 };
 
@@ -262,7 +261,8 @@ class PULLWIRE_API Sender {
   std::vector<Completion> poll_completions(Duration timeout);
   /// Returns the available events without waiting.
   std::vector<Event> poll_events();
-  /// Acknowledges the `receipts_lost` and `outbox_behind` events that `poll_events` has returned.
+  /// Acknowledges the `receipts_lost`, `outbox_behind` and `outcome_changed` events that
+  /// `poll_events` has returned.
   void acknowledge_reports();
   /// Returns a descriptor that is readable while completions or events are available.
   /// The sender owns it; do not read or close it.

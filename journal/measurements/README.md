@@ -18,3 +18,5 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [Where the time goes in the main job](where-the-time-goes.md)
 - [The full rate on several machines, with lanes](full-rate-with-lanes.md)
 - [Tracing four missed targets](traced-targets.md)
+- [Figures of earlier builds](earlier-figures.md)
+- [The series of release 0.3.0](release-series.md)

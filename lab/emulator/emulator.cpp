@@ -7,9 +7,9 @@
 #include <deque>
 #include <thread>
 
-#include "lab/emulator/cpu_affinity.hpp"
 #include "lab/emulator/ingress_stage.hpp"
 #include "lab/load/thread_priority.hpp"
+#include "runtime/os/cpu_affinity.hpp"
 
 namespace pullwire::lab {
 namespace {

@@ -7,7 +7,7 @@
 namespace pullwire::lab {
 
 /// Each flow counts its messages from 0. Beside urgent flows, the normal ones add this to their
-/// tags, so that a connection's highest tag is that of its normal flow.
+/// tags, so that each tag tells its flow.
 inline constexpr std::uint64_t kNormalTagOffset = std::uint64_t{1} << 32U;
 
 inline Priority get_flow_priority(const Scenario& scenario, std::uint32_t flow) {

@@ -1,5 +1,5 @@
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-add_library(lab_run STATIC ${sources})
+add_library(lab_run STATIC ${sources} ${PROJECT_SOURCE_DIR}/tools/process/child_process.cpp)
 target_link_libraries(lab_run PUBLIC lab_emulator lab_load lab_report PRIVATE pullwire::postgres)
 
 # Debian keeps the server's programs out of PATH. Only scenarios with PostgreSQL need them.

@@ -27,6 +27,7 @@ struct SenderHostConfig {
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
   std::uint64_t max_outbox_size = Outbox().max_size;
+  Duration retention{};
 };
 
 /// Called only while the process runs. Each method may call the host.
@@ -56,6 +57,10 @@ class SenderHost final : public Host {
   void begin_close();
   bool is_closing() const { return instance_->is_closing; }
   void set_greed(const Greed& greed) { greed_ = greed; }
+  /// Applies from the next start.
+  void set_retention(Duration retention) { config_.retention = retention; }
+  /// From the next start on, the connections are the members of one group.
+  void join_group() { config_.is_group = true; }
   /// From the next start on, the group lacks its last member.
   void remove_last_member() { has_removed_member_ = true; }
   /// These two describe the running process. A removed member's connection takes no messages, and
@@ -71,7 +76,7 @@ class SenderHost final : public Host {
 
   const SenderHostConfig& get_config() const { return config_; }
   std::chrono::system_clock::time_point read_true_wall_clock() const {
-    return std::chrono::system_clock::time_point(24h + environment_.get_elapsed());
+    return environment_.read_wall_clock();
   }
   std::chrono::system_clock::time_point read_wall_clock() const {
     return read_true_wall_clock() + wall_clock_error_;

@@ -133,7 +133,8 @@ void MemoryLedger::update_consumption(Instant now) {
   }
   const double elapsed_seconds = to_seconds(now - update_time_);
   update_time_ = now;
-  if (was_queue_empty_.exchange(false) || queued_bytes_ == 0) {
+  const bool has_outage_backlog = now < outage_backlog_end_time_.load();
+  if (was_queue_empty_.exchange(false) || queued_bytes_ == 0 || has_outage_backlog) {
     empty_time_ = now;
   }
   byte_meter_.add_sample(now, elapsed_seconds, fetched_bytes_.exchange(0), empty_time_ == now);
@@ -158,8 +159,10 @@ void MemoryLedger::update_consumption(Instant now) {
   if (has_settled_.exchange(false)) {
     settle_time_ = now;
   }
-  // An application that has stopped settling may be waiting for more messages.
-  const std::uint64_t limit = now < settle_time_ + kTargetBacklog ? get_working_size() : UINT64_MAX;
+  // An application that has stopped settling may be waiting for more messages, unless it waits for
+  // the store. Bytes above the working size would then close admission after the outage.
+  const std::uint64_t limit =
+      now < settle_time_ + kTargetBacklog || has_outage_backlog ? get_working_size() : UINT64_MAX;
   const std::uint64_t reserved = reserved_;
   const std::uint64_t held_bytes = reserved - std::min(reserved, unfetched_bytes_.load());
   admission_limit_ = is_lagging_ ? std::min(limit, held_bytes + work_ahead) : limit;

@@ -143,6 +143,11 @@ class MemoryLedger {
   std::uint64_t get_queued_bytes() const { return queued_bytes_; }
   /// Measures the application's rate, and sets the limit on admission from it.
   void update_consumption(Instant now);
+  /// The receipt store has been failing for `duration`. The queue does not measure the application
+  /// during an outage, or for as long again, in which it holds the messages of that outage.
+  void report_store_outage(Instant now, Duration duration) {
+    outage_backlog_end_time_ = std::max(outage_backlog_end_time_.load(), now + duration);
+  }
   /// Returns the queued bytes that the application needs ahead of it, plus `duration` of its work.
   /// That is at least kUnmeasuredBytes unless it has worked on a queue that was never empty for
   /// some seconds.
@@ -244,6 +249,7 @@ class MemoryLedger {
   std::atomic<std::uint64_t> min_turn_cost_ = 0;
   std::atomic<double> steady_rate_ = 0;
   std::atomic<Instant> exclusion_time_ = Instant::min();
+  std::atomic<Instant> outage_backlog_end_time_ = Instant::min();
   ConsumptionMeter byte_meter_;
   ConsumptionMeter message_meter_;
   Instant update_time_;

@@ -90,6 +90,7 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
                       : Outbox::in_directory(source.outbox_directory);
   outbox.name = read_optional_string(source.outbox_name);
   assign_if_set(outbox.max_size, source.outbox_max_size);
+  outbox.retention = Duration(source.outbox_retention);
   SenderOptions options{.credentials = read_credentials(source.credentials),
                         .outbox = std::move(outbox),
                         .log = wrap_log(source.log, source.context),
@@ -229,6 +230,13 @@ template <typename Target>
 void begin_flush(std::span<const Target> targets, pullwire_flush** flush) {
   pullwire_flush*& output = dereference(flush, "flush");
   output = new pullwire_flush{std::vector<PendingFlush>(targets.begin(), targets.end())};
+}
+
+bool copy_tag(std::optional<std::uint64_t> tag, std::uint64_t* output) {
+  if (tag) {
+    *output = *tag;
+  }
+  return tag.has_value();
 }
 
 }  // namespace
@@ -478,11 +486,11 @@ pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t
 }
 
 bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag) {
-  const std::optional<std::uint64_t> stored_tag = group->group.get_last_stored_tag();
-  if (stored_tag) {
-    *tag = *stored_tag;
-  }
-  return stored_tag.has_value();
+  return copy_tag(group->group.get_last_stored_tag(), tag);
+}
+
+bool pullwire_group_get_last_high_priority_tag(const pullwire_group* group, uint64_t* tag) {
+  return copy_tag(group->group.get_last_high_priority_tag(), tag);
 }
 
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key) {

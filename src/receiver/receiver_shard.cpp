@@ -210,6 +210,9 @@ void ReceiverShard::run_checks(Instant now) {
   DeliveryList returned;
   context_->queue.take_returned(context_->shard_index, returned);
   handle_settlements(now, returned);
+  if (const StoreReport store = context_->store_availability.make_report(now); store.is_failing) {
+    context_->memory.report_store_outage(now, store.begin_age);
+  }
   SenderSchedule& schedule = context_->schedule;
   const bool may_sleep = is_steady();
   schedule.wake_senders(may_sleep ? now : kNever);

@@ -1,6 +1,8 @@
 // Collects metric series into families.
 #pragma once
 
+#include <fmt/format.h>
+
 #include "runtime/metrics_collector.hpp"
 
 namespace pullwire {
@@ -16,6 +18,11 @@ class FamilyBuilder {
     if (family.series.empty()) {
       family.name = prefix_ + std::string(name);
       family.help = help;
+    }
+    for (auto& [label_name, text] : labels) {
+      // Prometheus refuses a scrape with invalid UTF-8, and names can be arbitrary bytes.
+      const std::string quoted = fmt::format("{:?}", text);
+      text = quoted.substr(1, quoted.size() - 2);
     }
     family.series.push_back({std::move(labels), value});
   }

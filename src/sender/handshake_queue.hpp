@@ -14,6 +14,10 @@ class HandshakeQueue {
   /// A receiver, and one of its routes or none.
   using Key = std::pair<const void*, Route>;
 
+  /// Exceeds the longest backoff of a return to the primary. On a backup, a client may have no
+  /// other way to send, so it keeps its position for this long.
+  static constexpr Duration kMaxRequestGap = 2min;
+
   explicit HandshakeQueue(bool is_backup) : is_backup_(is_backup) {}
 
   /// Returns whether `key` may send now, which it must follow with `add_bytes`.
@@ -23,7 +27,7 @@ class HandshakeQueue {
     if (client == clients_.end()) {
       client = clients_.insert(client, {key});
     }
-    client->expiry_time = now + kMaxPollGap;
+    client->expiry_time = now + (is_backup_ ? kMaxRequestGap : kMaxPollGap);
     if (now < ready_time_ || client != clients_.begin()) {
       return false;
     }

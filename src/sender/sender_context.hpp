@@ -11,7 +11,9 @@
 #include "sender/handshake_queue.hpp"
 #include "sender/handshake_slots.hpp"
 #include "sender/messages/outbox_writer.hpp"
+#include "sender/messages/retention_tracker.hpp"
 #include "sender/poll_schedule.hpp"
+#include "sender/replay/connection_generation.hpp"
 #include "sender/sender_config.hpp"
 #include "store/outbox/outbox_clock.hpp"
 
@@ -53,11 +55,13 @@ struct SenderContext {
   /// The `log_id` of an outbox in memory is `instance_id`.
   OutboxIdentity outbox_identity;
   OutboxClock outbox_clock;
+  RetentionTracker retention;
   bool has_increasing_tags = true;
   /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;
   /// The streams that the outbox had at its opening, of all connections.
   std::set<StreamId> recovered_stream_ids;
+  HighestGenerations highest_generations;
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
@@ -83,10 +87,16 @@ struct SenderContext {
   /// Null if all addresses are numeric and no group has lanes.
   AddressResolver* resolver = nullptr;
   bool is_closed = false;
+  /// Whether a reopened message has been finished since the runtime last asked.
+  bool has_replay_progress = false;
   /// Whether one is open. Until then, nothing is held back for the high class.
   bool has_urgent_lane = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.
   bool is_diagnostic = false;
+  /// For RevertGuard: the latest evidence of a revert of the sender's memory, and the start of the
+  /// latest session.
+  Instant revert_time = Instant::min();
+  Instant session_start_time = Instant::min();
 
   std::vector<Completion::Data> completions;
   std::vector<Event> events;
@@ -98,6 +108,13 @@ struct SenderContext {
   HandshakeQueue& get_handshake_queue(bool is_backup) {
     return is_backup ? backup_handshake_queue : handshake_queue;
   }
+  /// Requires every connection of each group to be verified at or after `time`.
+  void suspect_revert(Instant time) {
+    revert_time = std::max(revert_time, time);
+    poll_schedule.request_full_poll();
+  }
+  /// Like `suspect_revert`, but an ack that was read at `now` verifies nothing.
+  void record_revert(Instant now) { suspect_revert(now + Duration(1)); }
   std::uint64_t read_expiry_clock() const { return to_expiry_time(read_wall_clock()); }
 };
 

@@ -28,6 +28,7 @@ struct GroupLayout {
   std::vector<std::string> connection_names;
   /// See Group::get_last_stored_tag.
   std::optional<std::uint64_t> last_stored_tag;
+  std::optional<std::uint64_t> last_high_priority_tag;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -94,6 +95,8 @@ class SenderCore {
   /// Appends to `output`.
   void take_completions(std::vector<Completion::Data>& output);
   void take_events(std::vector<Event>& output);
+  /// Returns, once, whether a reopened message has been finished. That gives no completion.
+  bool take_replay_progress();
   /// The application has received every event that `take_events` has returned.
   void mark_reports_seen();
   /// Acknowledges the `receipts_lost` and `outbox_behind` events that were marked as seen.

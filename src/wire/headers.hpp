@@ -1,4 +1,4 @@
-// A message's headers, which follow its payload in the same bytes. See docs/wire-protocol.md.
+// A message's headers, which follow its payload. See docs/contributors/wire-protocol.md.
 #pragma once
 
 #include <optional>

@@ -1,4 +1,4 @@
-// Datagrams in a byte stream, each after its length. See docs/wire-protocol.md.
+// Datagrams in a byte stream, each after its length. See docs/contributors/wire-protocol.md.
 #pragma once
 
 #include <functional>

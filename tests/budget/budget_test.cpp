@@ -161,6 +161,20 @@ TEST(MemoryLedgerTest, LastQuarterIsAdmittedOnlyOnceALaggingApplicationStopsSett
   EXPECT_TRUE(memory.try_reserve_scheduled(20_MiB - 100_MiB / 64));
 }
 
+TEST(MemoryLedgerTest, LastQuarterStaysFreeDuringAStoreOutage) {
+  MemoryLedger memory(100_MiB, 4_MiB);
+  ASSERT_TRUE(memory.try_reserve_scheduled(40_MiB));
+  memory.count_queued(40_MiB, false);
+  memory.report_store_outage(kStart, 5s);
+  memory.update_consumption(kStart);
+  memory.update_consumption(kStart + 1s);
+  ASSERT_TRUE(memory.try_reserve_scheduled(40_MiB));
+  EXPECT_FALSE(memory.try_reserve_scheduled(1_MiB));
+  memory.count_fetched(40_MiB);
+  memory.update_consumption(kStart + 6s);
+  EXPECT_TRUE(memory.try_reserve_scheduled(1_MiB));
+}
+
 TEST(MemoryLedgerTest, OnlySmallUrgentMessagesInOrderUseTheUrgentReserve) {
   MemoryLedger memory(64_MiB, 4_MiB);
   ASSERT_TRUE(memory.try_reserve_scheduled(63_MiB));

@@ -21,6 +21,7 @@ TEST_F(CApi, GroupSendsThroughItsMembersConnection) {
   EXPECT_EQ(pullwire_group_get_connection(group, 1), nullptr);
   std::uint64_t tag = 0;
   EXPECT_FALSE(pullwire_group_get_last_stored_tag(group, &tag));
+  EXPECT_FALSE(pullwire_group_get_last_high_priority_tag(group, &tag));
 
   const pullwire_send_options keyed{
       .struct_size = sizeof keyed, .tag = 1, .has_key = true, .key = 7};

@@ -163,3 +163,42 @@ tests:
         exp_alerts:
           - exp_labels: {instance: host, severity: ticket}
             exp_annotations: {summary: "The application of host does not keep up"}
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_sender_unpromoted_attaches_total{instance="host"}'
+        values: 0 1+0x8 2+1x9 11+0x9
+    alert_rule_test:
+      - {alertname: PullwirePromotionRequired, eval_time: 5m, exp_alerts: []}
+      - {alertname: PullwirePromotionRequired, eval_time: 25m, exp_alerts: []}
+      - alertname: PullwirePromotionRequired
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations:
+              summary: "host waits for `pullwire store promote`"
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_sender_superseded_attaches_total{instance="host"}'
+        values: 0+0x4 1+0x20
+    alert_rule_test:
+      - {alertname: PullwireStoreSuperseded, eval_time: 4m, exp_alerts: []}
+      - {alertname: PullwireStoreSuperseded, eval_time: 20m, exp_alerts: []}
+      - alertname: PullwireStoreSuperseded
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations:
+              summary: "host reaches a database from before the latest promotion"
+  - interval: 1m
+    input_series:
+      - series: 'pullwire_receiver_changed_outcomes_total{instance="host"}'
+        values: 0+0x4 1+0x70
+    alert_rule_test:
+      - {alertname: PullwireOutcomeChanged, eval_time: 4m, exp_alerts: []}
+      - {alertname: PullwireOutcomeChanged, eval_time: 70m, exp_alerts: []}
+      - alertname: PullwireOutcomeChanged
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: {instance: host, severity: page}
+            exp_annotations:
+              summary: "A replay has changed an outcome at host; its log has the tag"

@@ -65,3 +65,25 @@ class DoctorTest(CommandCase):
             output = self.run_program(*command, status=status).stdout
             self.assertRegex(output, rf"(?s)out/revocations.pem.*handshake.*{expected_text}")
             self.assertTrue(read_tree(self.directory / "out") == outbox_files)
+
+    def test_piped_passphrase_serves_every_check(self) -> None:
+        self.start_receiver("--directory=inbox")
+        for name in ("gw1", "agg"):
+            self.run_program(
+                *("openssl", "pkey", "-in", f"pki/{name}/private_key.pem", "-out", f"{name}.pem"),
+                *("-aes256", "-passout", "pass:secret"),
+            )
+        self.write_file(
+            "both.toml",
+            b'[send]\ncredentials = "pki/gw1"\nprivate_key = "gw1.pem"\n'
+            b'[receive]\ncredentials = "pki/agg"\nprivate_key = "agg.pem"\n',
+        )
+        for options, last_check in (
+            (["--credentials=pki/agg", "--private-key=agg.pem", "--listen=127.0.0.1:0"], "role"),
+            ([*self.list_sender_options(), "--private-key=gw1.pem"], "handshake"),
+            (["--config=both.toml"], "role"),
+        ):
+            with self.subTest(options=options):
+                arguments = ["doctor", *options, "--passphrase-file=/dev/stdin"]
+                output = self.run_command(*arguments, stdin="secret\n").stdout
+                self.assertRegex(output, f"ok +{last_check}")

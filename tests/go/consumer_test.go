@@ -24,6 +24,8 @@ type ledger struct {
 	t   *testing.T
 	ctx context.Context
 	db  *sql.DB
+	// These two are for further pools.
+	driverName, databaseName string
 }
 
 var (
@@ -47,7 +49,7 @@ func forEachDriver(t *testing.T, run func(*testing.T, *ledger)) {
 			url = strings.Replace(url, "/postgres?", "/"+name+"?", 1)
 			db := must(sql.Open(driver, url))
 			t.Cleanup(func() { db.Close() })
-			run(t, &ledger{t, limitContext(t, testTimeout), db})
+			run(t, &ledger{t, limitContext(t, testTimeout), db, driver, name})
 		})
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"pullwire"
 	"runtime"
 	"sync/atomic"
@@ -181,4 +182,40 @@ func TestProcessExitLosesNoOutcome(t *testing.T) {
 	check(sender.Shutdown(ctx))
 	expectEqual(t, sortTags(deliveredTags), listTags(20))
 	expectEqual(t, finishConsuming(), listTags(20))
+}
+
+func TestAcknowledgementsAreStoredWithoutClose(t *testing.T) {
+	ctx := beginTest(t)
+	receiver := openReceiver(t, pullwire.ReceiverOptions{})
+	defer startConsuming(receiver)()
+	for round := 0; round < 10; round++ {
+		options, hasHandler := pullwire.SenderOptions{OutboxDirectory: t.TempDir()}, round%2 == 0
+		var sender atomic.Pointer[pullwire.Sender]
+		if hasHandler {
+			options.HandleCompletion = func(*pullwire.Completion) error {
+				// This returns once the sender has stopped.
+				if err := getError(sender.Load().ReceiveCompletion(ctx)); !errors.Is(err, pullwire.ErrClosed) {
+					return err
+				}
+				return nil
+			}
+		}
+		sender.Store(openSender(t, options))
+		directory := must(os.Open(options.OutboxDirectory))
+		defer directory.Close()
+		sendTag(ctx, connectTo(sender.Load(), receiver), 1)
+		check(sender.Load().Shutdown(ctx))
+		if !hasHandler {
+			must(sender.Load().ReceiveCompletion(ctx)).Acknowledge()
+		}
+
+		// The directory is unlocked only once the acknowledgement is stored.
+		check(syscall.Flock(int(directory.Fd()), syscall.LOCK_EX|syscall.LOCK_NB))
+		check(syscall.Flock(int(directory.Fd()), syscall.LOCK_UN))
+		options.HandleCompletion = nil
+		successor := openSender(t, options)
+		connectTo(successor, receiver)
+		check(successor.Shutdown(ctx))
+		expectError(t, getError(successor.ReceiveCompletion(ctx)), pullwire.ErrClosed)
+	}
 }

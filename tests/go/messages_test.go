@@ -149,11 +149,16 @@ func TestGroupKeepsTheOrderOfAKeyAndItsLastTag(t *testing.T) {
 		}
 		check(group.Flush(ctx))
 		expectEqual(t, must(sender.ReceiveCompletion(ctx)).ConnectionIndex, must(group.ConnectionForKey(0)).Index())
+		must(group.TrySend(nil, pullwire.SendOptions{Tag: 101, Priority: pullwire.PriorityHigh}))
+		check(group.Flush(ctx))
 		check(sender.Close())
-		expectEqual(t, finishConsuming(), listTags(100))
+		expectEqual(t, finishConsuming(), listTags(101))
 
-		tag, exists := must(openSender(t, senderOptions).ConnectGroup(options)).LastStoredTag()
+		group = must(openSender(t, senderOptions).ConnectGroup(options))
+		tag, exists := group.LastStoredTag()
 		expectEqual(t, []any{tag, exists}, []any{uint64(100), true})
+		tag, exists = group.LastHighPriorityTag()
+		expectEqual(t, []any{tag, exists}, []any{uint64(101), true})
 	}
 }
 

@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 
 from command_case import BIN_DIRECTORY, COMMAND, PRIVATE_ADDRESS, SOURCE_DIRECTORY
-from postgres_server import JDBC_URL, run_server
+from postgres_server import JDBC_URL, POOLER_JDBC_URL, run_pooler, run_server
 
 TEST_DIRECTORY = Path(__file__).parent
 JAR = BIN_DIRECTORY.parent / "java/pullwire.jar"
@@ -40,13 +40,18 @@ class JUnitTest(unittest.TestCase):
             "credentials": directory,
             "address": PRIVATE_ADDRESS,
             "database": JDBC_URL,
+            "pooler": POOLER_JDBC_URL,
             "sources": SOURCE_DIRECTORY,
             "jar": JAR,
         }
         options = [f"-Dtest.{key}={value}" for key, value in properties.items()]
         launcher = ["org.junit.platform.console.ConsoleLauncher", "--fail-if-no-tests"]
         launcher += ["--disable-ansi-colors", f"--select-class=org.pullwire.{name}"]
-        with run_server() if name.startswith("Jdbc") else contextlib.nullcontext():
+        with contextlib.ExitStack() as servers:
+            if name.startswith("Jdbc"):
+                servers.enter_context(run_server())
+            if name == "JdbcTransactionPoolerTest":
+                servers.enter_context(run_pooler())
             result = subprocess.run(
                 ["java", "-Xcheck:jni", "-Xmx512m", *options, *class_path, *launcher],
                 cwd=directory,

@@ -1,7 +1,7 @@
 /*
  * The ownership, receipt and outcome protocol for one connection: a sender with a durable outbox,
  * MESSAGE_COUNT ordered messages, and two receivers that share a store. Any FAULT_COUNT faults of
- * the kinds in FAULTS happen at any points. docs/storage.md lists what is left out.
+ * the kinds in FAULTS happen at any points. docs/contributors/model.md lists what is left out.
  *
  * -DTRANSACTIONAL: the application writes receipts in its own transaction.
  * -DSYNCHRONOUS: a rollback loses only commits that were not acknowledged.

@@ -145,6 +145,27 @@ TEST_F(StalledDiskTest, SendThatCloseEndsGetsACompletion) {
   expect_only_first_message();
 }
 
+TEST_F(StalledDiskTest, AFurtherCloseWaitsForTheAcknowledgementsAfterTheFirst) {
+  set_disk_state(DiskState::working);
+  Receiver receiver = open_receiver();
+  const TemporaryDirectory directory;
+  const SenderOptions options{.outbox = Outbox::in_directory(directory.get_path())};
+  Sender sender = open_sender(options);
+  Connection connection = connect_sender(sender, receiver.get_addresses());
+  send_message(connection, 1);
+  receive_message(receiver).consume();
+  ASSERT_THAT(sender.close(kTestTimeout), IsOk());
+  set_disk_state(DiskState::stalled);
+  sender.poll_completions(0s).at(0).acknowledge();
+  EXPECT_THAT(sender.close(0s), IsError(ErrorCode::timeout, "acknowledgements"));
+  set_disk_state(DiskState::working);
+  wait_until([&] { return static_cast<bool>(sender.close(0s)); });
+  Sender successor = open_sender(options);
+  connect_sender(successor, receiver.get_addresses());
+  EXPECT_THAT(successor.close(kTestTimeout), IsOk());
+  EXPECT_TRUE(successor.poll_completions(0s).empty());
+}
+
 TEST_F(StalledDiskTest, CloseOnAFailingDiskGivesEachAcceptedMessageAnOutcome) {
   set_disk_state(DiskState::failing);
   ASSERT_THAT(connection_.try_send(make_payload(2, 100), {.tag = 2}), IsOk());

@@ -1,11 +1,10 @@
-"""`pullwire group`, `pullwire fleet`, their library calls, and the procedures of docs/fleet.md."""
+"""`pullwire group`, `pullwire fleet`, their library calls, and their commands in the manual."""
 
 import contextlib
 import os
 import re
 import sqlite3
 import ssl
-import textwrap
 import threading
 import urllib.request
 from collections.abc import Iterator
@@ -18,22 +17,24 @@ from command_case import (
     COMMAND,
     SOURCE_DIRECTORY,
     TIMEOUT,
+    Process,
     Record,
     parse_records,
     wait_until,
 )
 from endpoint_case import EndpointCase
+from manual_case import read_code_blocks
 from pullwire import sql
 
 LANE_COUNT = 8
 KEY_COUNT = 16
 
 
-def read_manual_commands(heading: str) -> list[str]:
-    """Returns the shell blocks of one section of the manual."""
-    text = (SOURCE_DIRECTORY / "docs/fleet.md").read_text()
-    section = re.split(r"^#+ ", text.split(f"# {heading}\n")[1], flags=re.MULTILINE)[0]
-    return [textwrap.dedent(block) for block in re.findall(r"```sh\n(.*?)```", section, re.DOTALL)]
+def fetch_metrics(exporter: Process) -> str:
+    url = f"http://127.0.0.1:{exporter.wait_for_record('metrics')['port']}/metrics"
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(url, timeout=TIMEOUT) as response:
+        return str(response.read().decode())
 
 
 def insert_messages(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
@@ -120,8 +121,8 @@ class ProcedureTest(FleetCase):
         )
 
     def replace_the_only_seed(self, joins_by_itself: bool) -> None:
-        issue, check, add = read_manual_commands("Adding a member")
-        drain, remove = read_manual_commands("Retiring a member")
+        issue, check, add = read_code_blocks("docs/procedures/members.md", "Adding a member")
+        drain, remove = read_code_blocks("docs/procedures/members.md", "Retiring a member")
         self.run_command("cert", "issue", "agg1.example")
         seed = self.open_member("agg1.example")
         with self.run_load(seed):
@@ -248,7 +249,9 @@ class FleetCommandTest(FleetCase):
         member = self.open_member("agg")
         member.receiver.pause()
         addresses = member.receiver.get_addresses()
-        offline = self.open_sender(outbox=self.directory / "outbox", outbox_name="till\x1b[2J")
+        offline = self.open_sender(
+            outbox=self.directory / "outbox", outbox_name="till\x1b[2J", outbox_retention=60
+        )
         connection = offline.connect("agg", addresses)
         wait_until(lambda: offline.get_statistics().connections[0].connected)
         for tag in (41, 42):
@@ -278,24 +281,30 @@ class FleetCommandTest(FleetCase):
         table = self.run_command("fleet", "--database", self.database_option).stdout
         self.assertRegex(table, r"\ngw1 +offline .* 2 +200 B +42 .* till\\x1b\[2J\ngw2 +online")
 
-        (forget,) = read_manual_commands("Which gateways are behind")
+        (forget,) = read_code_blocks("docs/fleet.md", "Removing old reports")
         errors = self.run_on_database("fleet", "--forget=gw1", "--outbox=other", status=2)
         self.assertIn('no report of "gw1" with that outbox', errors[0]["message"])
         self.run_manual_command(forget.replace("gw7.example", "gw1"))
         self.assertEqual([record["gateway"] for record in self.run_on_database("fleet")], ["gw2"])
         self.assertEqual(pullwire.forget_gateway(self.store, "gw1"), 0)
 
+    def start_exporter(self, *arguments: str) -> Process:
+        options = ["--json", "--metrics=127.0.0.1:0", *arguments]
+        return self.start_program(COMMAND, "fleet", "--database=sqlite:ledger.db", *options)
+
+    def test_metrics_escape_a_group_name_that_is_not_utf8(self) -> None:
+        for name in (b"caf\xe9", b"caf\xe8", b"\xed\xa0\x80\xc0\x80", "café".encode()):
+            pullwire.add_group_member(self.store, name, "a", ["a:1"])
+        text = fetch_metrics(self.start_exporter())
+        self.run_program("promtool", "check", "metrics", stdin=text)
+        self.assertCountEqual(
+            re.findall(r'member_weight\{group="(.*)",member="a"', text),
+            [r"caf\\xe9", r"caf\\xe8", r"\\xed\\xa0\\x80\\xc0\\x80", "café"],
+        )
+
     def test_metrics_are_bounded_and_cover_the_alerts(self) -> None:
-        options = ["--json", "--metrics=127.0.0.1:0", "--metrics-max-peers=1"]
-        exporter = self.start_program(COMMAND, "fleet", "--database=sqlite:ledger.db", *options)
-        url = f"http://127.0.0.1:{exporter.wait_for_record('metrics')['port']}/metrics"
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-
-        def fetch_metrics() -> str:
-            with opener.open(url, timeout=TIMEOUT) as response:
-                return str(response.read().decode())
-
-        text = fetch_metrics()
+        exporter = self.start_exporter("--metrics-max-peers=1")
+        text = fetch_metrics(exporter)
         self.run_program("promtool", "check", "metrics", stdin=text)
         self.run_program(
             "promtool", "test", "rules", SOURCE_DIRECTORY / "tests/command/fleet_alerts.yml"
@@ -309,6 +318,6 @@ class FleetCommandTest(FleetCase):
 
         with contextlib.closing(sqlite3.connect(self.directory / "ledger.db", TIMEOUT)) as database:
             database.execute("ALTER TABLE pullwire_rows RENAME TO hidden_rows")
-            self.assertIn("\npullwire_fleet_store_readable 0\n", fetch_metrics())
+            self.assertIn("\npullwire_fleet_store_readable 0\n", fetch_metrics(exporter))
             database.execute("ALTER TABLE hidden_rows RENAME TO pullwire_rows")
         self.assertEqual(exporter.stop(), 0)

@@ -21,6 +21,7 @@ class GroupTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         group = sender.connect_group("ledger", self.list_members())
         self.assertEqual(group.get_connections()[group.get_member_index(7)].index, 0)
         self.assertIsNone(group.get_last_stored_tag())
+        self.assertIsNone(group.get_last_high_priority_tag())
         group.send(b"first", tag=1, key=7)
         self.receive_message(receiver).release(3600)
         group.try_send(b"second", tag=2, key=7)

@@ -59,6 +59,31 @@ sys.modules["slow_exit"] = SlowExit()
 """
         self.run_program(sys.executable, "-c", PRELUDE + script)
 
+    def test_exit_stores_the_acknowledgements_after_close(self) -> None:
+        # The exit handler runs last, so no destructor can wait for the disk. The directory is
+        # unlocked only once the acknowledgement is stored.
+        script = """
+import atexit, fcntl, os
+def exit_if_unlocked():
+    fcntl.flock(os.open("outbox", os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+    print("unlocked", flush=True)
+    os._exit(0)
+atexit.register(exit_if_unlocked)
+import pullwire
+files = [f"pki/agg/{kind}.pem" for kind in ("certificate", "private_key", "authority")]
+credentials = pullwire.Credentials.load_files(*files)
+sender = pullwire.Sender(credentials, outbox="outbox")
+with pullwire.Receiver(credentials, listen=["127.0.0.1:0"], receipts=pullwire.IN_MEMORY) as peer:
+    sender.connect("agg", peer.get_addresses()).send(b"x")
+    peer.receive().consume()
+    sender.close(None)
+del peer
+(completion,) = sender.poll_completions(0)
+completion.acknowledge()
+"""
+        for _ in range(5):
+            self.assertEqual(self.run_program(sys.executable, "-c", script).stdout, "unlocked\n")
+
     def test_a_forked_child_leaves_its_parents_endpoints_alone(self) -> None:
         script = """
 import sys

@@ -143,7 +143,8 @@ TEST_F(PriorityTest, RestartRecoversBothClasses) {
   Connection connection = connect_sender(sender, {get_private_address()});
   const RecoveredState state = connection.get_recovered_state();
   EXPECT_THAT(state.pending_tags, ElementsAre(1, 2, 3, 4));
-  EXPECT_EQ(state.last_stored_tag, 4U);
+  EXPECT_EQ(state.last_stored_tag, 3U);
+  EXPECT_EQ(state.last_high_priority_tag, 4U);
   EXPECT_EQ(sender.get_statistics().connections.at(0).pending_messages, 4U);
   EXPECT_THAT(sender.cancel(cancelled_id, kTestTimeout), IsOk());
 
@@ -160,6 +161,24 @@ TEST_F(PriorityTest, RestartRecoversBothClasses) {
     EXPECT_EQ(completion.priority(), completion.tag() % 2 == 0 ? Priority::high : Priority::normal);
     EXPECT_EQ(completion.outcome() == Outcome::delivered, completion.id() != cancelled_id);
   }
+}
+
+TEST_F(PriorityTest, LastStoredTagDoesNotCoverABlockedMessageThatAnUrgentOneHasPassed) {
+  Outbox outbox = make_outbox();
+  outbox.max_size = 1_MiB;
+  const SenderOptions options{.outbox = outbox, .max_message_size = 64_KiB};
+  std::uint64_t blocked_tag = 0;
+  {
+    Sender sender = open_sender(options);
+    Connection connection = connect_sender(sender, {get_private_address()});
+    blocked_tag = fill_connection(connection, 64_KiB) + 1;
+    send_urgent(connection, blocked_tag + 1);
+  }
+  Sender sender = open_sender(options);
+  const RecoveredState state =
+      connect_sender(sender, {get_private_address()}).get_recovered_state();
+  EXPECT_EQ(state.last_stored_tag, blocked_tag - 1);
+  EXPECT_EQ(state.last_high_priority_tag, blocked_tag + 1);
 }
 
 TEST_F(PriorityTest, ArbitraryTagsHaveALastTagForEachClass) {
@@ -217,6 +236,29 @@ TEST_F(PriorityTest, EmptyOutboxOfAGroupLearnsOfTheLaneOfAFormerPlainConnection)
   EXPECT_EQ(wait_for_event(sender, EventKind::outbox_behind).priority, Priority::high);
 }
 
+TEST_F(PriorityTest, GroupRecoversTheUrgentMessagesOfAFormerPlainConnection) {
+  {
+    Sender sender = open_sender({.outbox = make_outbox()});
+    Connection connection = connect_sender(sender, {get_private_address()});
+    send_urgent(connection, 1, 1_MiB);
+  }
+  Sender sender = open_sender({.outbox = make_outbox()});
+  Group group = unwrap_result(sender.connect_group(
+      {.name = "group", .members = {{kReceiverName, {get_private_address()}}}}));
+  EXPECT_EQ(group.get_last_stored_tag(), std::nullopt);
+  EXPECT_EQ(group.get_last_high_priority_tag(), 1U);
+  const RecoveredState state = group.get_connections().at(1).get_recovered_state();
+  EXPECT_EQ(state.last_stored_tag, std::nullopt);
+  EXPECT_EQ(state.last_high_priority_tag, 1U);
+  send_urgent(group, 2);
+  Receiver receiver = open_durable_receiver();
+  for (std::uint64_t tag = 1; tag <= 2; ++tag) {
+    Message message = receive_message(receiver);
+    EXPECT_EQ(message.tag(), tag);
+    message.consume();
+  }
+}
+
 TEST_F(PriorityTest, TagOfAnEarlierStartIsFlaggedInTheOtherClass) {
   Receiver receiver = open_durable_receiver();
   for (const Priority priority : {Priority::normal, Priority::high}) {
@@ -262,7 +304,8 @@ TEST_P(GroupPriorityTest, UrgentMessagesAreRecoveredInOrder) {
   }
   Sender sender = open_sender({.outbox = make_outbox()});
   Group group = connect_group(sender);
-  EXPECT_EQ(group.get_last_stored_tag(), 2U);
+  EXPECT_EQ(group.get_last_stored_tag(), std::nullopt);
+  EXPECT_EQ(group.get_last_high_priority_tag(), 2U);
   ASSERT_EQ(group.get_connections().size(), std::max(GetParam(), 1U));
   EXPECT_THAT(group.get_connections()[0].get_recovered_state().pending_tags, ElementsAre(1, 2));
   send_urgent(group, 3);

@@ -1,4 +1,5 @@
 // What the uplinks carry, a backup above all, while a gateway cannot deliver.
+#include "sender/handshake_queue.hpp"
 #include "tests/sim/idle_traffic_fixture.hpp"
 
 namespace pullwire::sim {
@@ -96,6 +97,50 @@ TEST_P(LongFailureTest, AllUplinksApproachTheBudgetOfAnIdleGateway) {
 INSTANTIATE_TEST_SUITE_P(Failures, LongFailureTest,
                          testing::Values(FailureCase{Failure::refused, 1, 1},
                                          FailureCase{Failure::unreachable, 2, 2}));
+
+TEST(HandshakeQueueTest, ClientsThatPollRarelyTakeTurnsOnABackup) {
+  IdleBudget budget;
+  HandshakeQueue queue(true);
+  std::array<int, 3> turn_counts{};
+  // Each round asks the receivers in the same order, as a lane at a draining member does.
+  for (Instant round_time; round_time < Instant() + 30min; round_time += 64s) {
+    for (int& turn_count : turn_counts) {
+      if (queue.take_turn(round_time, {&turn_count, {}})) {
+        queue.add_bytes(round_time, budget, 1000);
+        ++turn_count;
+      }
+    }
+  }
+  EXPECT_GE(std::ranges::min(turn_counts), 9);
+}
+
+/// The parameter is the length of the receivers' outage in seconds.
+class DistantBackupTest : public IdleTrafficFixture, public testing::WithParamInterface<int> {};
+
+TEST_P(DistantBackupTest, IdleSenderConnectsWithItsFirstAnsweredProbe) {
+  add_gateways(1, {make_path(2s, 100)});
+  config_.scenario.gateways[0].paths[0].backup = true;
+  use_group(1);
+  config_.scenario.aggregators.standby = true;
+  start_world();
+  world_->kill_sender(0);
+  world_->kill_receiver(0);
+  world_->kill_receiver(1);
+  world_->start_sender(0);
+  world_->run_for(std::chrono::seconds(GetParam()));
+  const auto count_connects = [&] {
+    return get_sender().get_event_count(EventKind::connected) +
+           get_sender().get_event_count(EventKind::failed_over);
+  };
+  const std::uint32_t initial_count = count_connects();
+  world_->start_receiver(0);
+  world_->start_receiver(1);
+  // One turn and one handshake. A wasted turn adds 5 s.
+  world_->run_for(19s);
+  EXPECT_GT(count_connects(), initial_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Outages, DistantBackupTest, testing::Range(60, 140, 10));
 
 /// The receiver's store fails, so the receiver refuses each handshake.
 class ShortRefusalTest : public WorldTest {

@@ -32,6 +32,11 @@ INSTANTIATE_TEST_SUITE_P(Lanes, QuickSeedsTest,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(Replays, QuickSeedsTest,
+                         testing::Range(kFirstReplaySeed, kFirstReplaySeed + 12 * kSeedsPerTest,
+                                        kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
 INSTANTIATE_TEST_SUITE_P(Priorities, QuickSeedsTest,
                          testing::Values(kFirstPrioritySeed, kFirstPrioritySeed + kSeedsPerTest,
                                          kFirstLaneSeed + kFirstPrioritySeed,
@@ -56,7 +61,8 @@ INSTANTIATE_TEST_SUITE_P(
                     14246, 19571, 71830, 72026, 3962, 4968, 6967, 600116, 3003296, 7200301, 5000966,
                     11000525, 11007058, 22001075, 13018133, 24003055, 13036585, 31046468, 31086153,
                     13056517, 31065457, 13012460, 42036704, 42040282, 42093839, 13227, 320000773,
-                    520045437, 520054114, 1000000802342, 500000010607, 500000010953),
+                    520045437, 520054114, 1000000802342, 500000010607, 500000010953, 930028794,
+                    930094093),
     testing::PrintToStringParamName());
 
 // See WorldVariant.

@@ -78,19 +78,35 @@ TEST_P(SmallBudgetTest, SlowTransfersYieldASmallBudgetToAFastSender) {
   world_->finish_work(200s);
 }
 
-TEST_F(NarrowLinkTest, SlowSenderThatFillsASmallBudgetOnlyDelaysAnother) {
-  add_gateways(1, {make_path(20ms, 0.4)});
-  add_gateways(1, {make_path(20ms, 100)});
-  config_.deployment.max_message_size = 1_MiB;
-  config_.scenario.aggregators.memory_budget_bytes = 1536_KiB;
-  start_world();
-  send_messages(0, 1, 1_MiB);
-  world_->run_for(3s);
-  send_messages(1, 1, 1_MiB);
-  // The slow transfer takes 21 s without its packet headers, and must not start again.
+/// Sender 0 needs 21 s for a message, without its packet headers. The budget holds only one.
+class FilledBudgetTest : public NarrowLinkTest {
+ protected:
+  void send_behind_slow_messages(std::size_t slow_message_count) {
+    add_gateways(1, {make_path(20ms, 0.4)});
+    add_gateways(1, {make_path(20ms, 100)});
+    config_.deployment.max_message_size = 1_MiB;
+    config_.scenario.aggregators.memory_budget_bytes = 1536_KiB;
+    start_world();
+    send_messages(0, slow_message_count, 1_MiB);
+    world_->run_for(3s);
+    send_messages(1, 1, 1_MiB);
+  }
+};
+
+TEST_F(FilledBudgetTest, SlowSenderOnlyDelaysAnother) {
+  send_behind_slow_messages(1);
+  // The slow transfer must not start again.
   world_->run_for(27s);
   EXPECT_EQ(count_delivered(0), 1U);
   EXPECT_EQ(count_delivered(1), 1U);
+}
+
+TEST_F(FilledBudgetTest, BacklogOfASlowSenderDelaysAnotherByAtMostTwoTransfers) {
+  send_behind_slow_messages(5);
+  world_->run_for(54s);
+  EXPECT_EQ(count_delivered(0), 2U);
+  EXPECT_EQ(count_delivered(1), 1U);
+  world_->finish_work(100s);
 }
 
 TEST_F(NarrowLinkTest, RetriesOfAFleetLeaveTheLinkToLargeUnorderedMessages) {

@@ -103,6 +103,31 @@ TEST_F(StoreOutage, MembersThatRecoverAtDifferentTimesKeepTheirConnections) {
   expect_no_move();
 }
 
+TEST_F(StoreOutage, TheMessagesOfAnOutageCrossTheLinkDuringIt) {
+  constexpr std::uint64_t kMessageSize = 50_KiB;
+  constexpr std::uint64_t kRoundCount = 30;
+  // A lagging application would get a sixteenth of this.
+  config_.scenario.aggregators.memory_budget_bytes = 64_MiB;
+  start_world();
+  run_load(1s);
+  set_all_hung(true);
+  // A consumer waits for the same database.
+  get_receiver().access_behavior().is_receiving = false;
+  for (std::uint64_t round = 0; round < kRoundCount; ++round) {
+    for (ObservedSender& sender : world_->get_senders()) {
+      sender.send_message({.size = kMessageSize});
+    }
+    world_->run_for(100ms);
+  }
+  world_->run_for(500ms);
+  EXPECT_GE(get_receiver().get_host().collect_statistics().unconsumed_bytes,
+            kRoundCount * kGatewayCount * kMessageSize);
+  set_all_hung(false);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->finish_work(2s);
+  expect_no_move();
+}
+
 TEST_F(StoreOutage, SendersDoNotPollWhileTheMembersRecover) {
   const auto count_packets = [&] {
     std::uint64_t count = 0;

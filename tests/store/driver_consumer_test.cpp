@@ -1,5 +1,6 @@
 // The consumer on an application's driver: its faults, its pool and its C interface.
 #include "stores/postgres_driver_text.hpp"
+#include "stores/postgres_lexer.hpp"
 #include "tests/store/consumer_fixture.hpp"
 
 namespace pullwire {
@@ -307,6 +308,55 @@ TEST_F(DriverPool, AFailedBatchLeavesNoReadOnlySessionBehindATransactionPooler) 
   EXPECT_THAT(collect_tags(3, Outcome::rejected), ElementsAre(1000));
   EXPECT_EQ(list_tags(), "{1,2}");
   EXPECT_FALSE(log_.contains("read-only"));
+}
+
+TEST_F(DriverPool, ADeferredViolationLeavesNoReadOnlySessionBehindATransactionPooler) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE ids (id INT UNIQUE INITIALLY DEFERRED)"));
+  driver_.options.connection_string = backend_.server.start_pooler("transaction");
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> other_client(
+      PQconnectdb(driver_.options.connection_string.c_str()), PQfinish);
+  driver_.select_fault = [&](std::string_view /*name*/, std::string_view text) {
+    if (text.find("RESET default_transaction_read_only") != std::string_view::npos) {
+      // The pooler gives this client the session that it has released last.
+      PQclear(PQexec(other_client.get(), "BEGIN; DELETE FROM ids"));
+      EXPECT_EQ(PQtransactionStatus(other_client.get()), PQTRANS_INTRANS);
+      PQclear(PQexec(other_client.get(), "ROLLBACK"));
+      ++call_count_;
+    }
+    return none;
+  };
+  open_consumer({.receiver = {.max_delivery_count = 3},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   // As in a binding, this sends the guard.
+                   require_value(transaction.get_native_handle());
+                   transaction.execute("INSERT INTO ids VALUES (1), ($1)", messages.front()->tag());
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  wait_until([&] { return call_count_ >= 3; });
+  consumer_.reset();
+}
+
+TEST_F(DriverPool, TheWritesOfADeferredTriggerKeepTheirConstraintsDeferred) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE TABLE entries (id BIGINT);
+    CREATE TABLE parents (id BIGINT PRIMARY KEY);
+    CREATE TABLE children (id BIGINT REFERENCES parents INITIALLY DEFERRED);
+    CREATE FUNCTION insert_child_first() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+      INSERT INTO children VALUES (new.id);
+      INSERT INTO parents VALUES (new.id);
+      RETURN NULL;
+    END $$;
+    CREATE CONSTRAINT TRIGGER at_commit AFTER INSERT ON entries INITIALLY DEFERRED
+      FOR EACH ROW EXECUTE FUNCTION insert_child_first())"));
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   transaction.execute("INSERT INTO entries VALUES ($1)", messages.front()->tag());
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(query_value("SELECT count(*) FROM children"), "1");
 }
 
 TEST(DriverText, OnlyParametersOutsideQuotesAndCommentsAreReplaced) {

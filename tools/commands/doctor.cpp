@@ -1,6 +1,8 @@
 // `pullwire doctor`
 #include <fmt/format.h>
 
+#include <map>
+
 #include "commands/commands.hpp"
 #include "common/errors.hpp"
 #include "common/values.hpp"
@@ -101,11 +103,24 @@ class DoctorCommand final : public Command {
       return;
     }
     const bool is_usable = run_check("credentials", [&] {
-      return check_certificates(endpoint.resolve_files(), endpoint.read_passphrase());
+      return check_certificates(endpoint.resolve_files(), get_passphrase(endpoint));
     });
     if (is_usable && is_receiver) {
-      run_check("role", [&] { return check_receiver_role(endpoint.load_credentials()); });
+      run_check("role", [&] { return check_receiver_role(load_credentials(endpoint)); });
     }
+  }
+
+  /// Reads each file only once, because it may be a pipe.
+  const std::string& get_passphrase(const EndpointSettings& endpoint) {
+    const std::filesystem::path& path = endpoint.get_passphrase_file();
+    if (!passphrases_.contains(path)) {
+      passphrases_.emplace(path, endpoint.read_passphrase());
+    }
+    return passphrases_.at(path);
+  }
+
+  Credentials load_credentials(const EndpointSettings& endpoint) {
+    return get_value(Credentials::load_files(endpoint.resolve_files(), get_passphrase(endpoint)));
   }
 
   void read_stored_revocations() {
@@ -148,7 +163,7 @@ class DoctorCommand final : public Command {
       });
       if (is_routed && endpoint_.has_credentials()) {
         run_check("handshake", [&] {
-          return check_connection(endpoint_.load_credentials(), stored_revocations_, uplink,
+          return check_connection(load_credentials(endpoint_), stored_revocations_, uplink,
                                   {name, {address}}, timeout_, endpoint_.is_udp_only, store_ids);
         });
       }
@@ -186,6 +201,7 @@ class DoctorCommand final : public Command {
   ReceiverOptions receiver_;
   std::uint64_t link_buffer_ = 4_MiB;
   EndpointSettings endpoint_;
+  std::map<std::filesystem::path, std::string> passphrases_;
   std::string stored_revocations_;
   Duration timeout_ = 3s;
   const Output* output_ = nullptr;

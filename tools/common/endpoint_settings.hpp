@@ -23,6 +23,7 @@ class EndpointSettings {
 
   bool has_credentials() const { return !directory_.empty() || !files_.certificate.empty(); }
   CredentialFiles resolve_files() const;
+  const std::filesystem::path& get_passphrase_file() const { return passphrase_file_; }
   /// Empty unless `--passphrase-file` is set.
   std::string read_passphrase() const;
   Credentials load_credentials() const;
@@ -45,12 +46,17 @@ struct SenderSettings {
   /// Uses an outbox in memory unless `outbox` is set.
   Sender open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
                      const Output& output) const;
+  /// Returns the bound on the pending messages in the outbox. Files wait where they are, so it is
+  /// little more than what is being sent.
+  std::uint64_t get_max_pending_size(const EndpointSettings& endpoint) const;
   /// Throws UsageError without `--to`.
   ConnectOptions make_connect_options(const EndpointSettings& endpoint) const;
 
   std::vector<Uplink> uplinks;
   ConnectOptions connection{.send_buffer = 0};
   std::filesystem::path outbox;
+  Duration retention{};
+  std::uint64_t max_retained_size = Outbox().max_size / 4;
   Compression compression = Compression::none;
 };
 

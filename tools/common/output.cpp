@@ -108,7 +108,7 @@ bool Output::flush_streams() {
 }
 
 void Output::print_result(const Json& record, std::string_view text) const {
-  if (options.is_json ? record.is_null() : text.empty()) {
+  if (options.is_quiet || (options.is_json ? record.is_null() : text.empty())) {
     return;
   }
   print_line(options, result_stream,

@@ -14,6 +14,8 @@ using Json = nlohmann::ordered_json;
 struct OutputOptions {
   bool is_json = false;
   bool is_verbose = false;
+  /// Discards the results.
+  bool is_quiet = false;
 };
 
 /// Thread-safe. Peers' text cannot control the terminal: every line passes `escape_text`.

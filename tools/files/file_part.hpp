@@ -1,4 +1,4 @@
-// How `send` splits a file into messages. See docs/command.md.
+// How `send` splits a file into messages. See docs/contributors/file-transfer.md.
 #pragma once
 
 #include <array>

@@ -1,4 +1,4 @@
-// The message headers that `send` adds for `receive`. See docs/command.md.
+// The message headers that `send` adds for `receive`. See docs/contributors/file-transfer.md.
 #pragma once
 
 #include <optional>

@@ -20,6 +20,10 @@ void set_sql_result(pullwire_sql_call* call, std::string_view result) {
   pullwire_sql_call_set_result(call, result.data(), result.size());
 }
 
+bool has_transaction_end(std::string_view text) {
+  return pullwire_postgres_has_transaction_end(text.data(), text.size()) == 1;
+}
+
 template <auto kReport>
 void report_sql_error(pullwire_sql_call* call, Options error) {
   const auto converted = error.decode_value<pullwire_sql_error>();
@@ -30,6 +34,12 @@ pullwire_receipt_store* open_database_store(Options options, jobject jdbc_driver
   const pullwire_sql_driver driver = make_sql_driver(options, jdbc_driver);
   return create_handle<pullwire_receipt_store>(pullwire_postgres_open_driver_receipt_store,
                                                &driver);
+}
+
+pullwire_status promote_database_store(Options options, jobject jdbc_driver, bool is_discard) {
+  const pullwire_sql_driver driver = make_sql_driver(options, jdbc_driver);
+  return pullwire_postgres_promote_driver_store(
+      &driver, is_discard ? PULLWIRE_PROMOTION_DISCARD : PULLWIRE_PROMOTION_REPLAY);
 }
 
 }  // namespace
@@ -71,7 +81,9 @@ std::vector<NativeMethod> list_driver_methods() {
   return {bind_method<set_sql_result>("setSqlResult"),
           bind_method<report_sql_error<pullwire_sql_call_set_error>>("setSqlError"),
           bind_method<report_sql_error<pullwire_sql_call_add_warning>>("addSqlWarning"),
-          bind_method<open_database_store>("openDatabaseStore")};
+          bind_method<has_transaction_end>("hasTransactionEnd"),
+          bind_method<open_database_store>("openDatabaseStore"),
+          bind_method<promote_database_store>("promoteDatabaseStore")};
 }
 
 }  // namespace pullwire::java

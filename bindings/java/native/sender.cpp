@@ -73,9 +73,10 @@ std::string get_recovered_state(const pullwire_connection* connection) {
   return encode_value(*state);
 }
 
-std::vector<std::uint64_t> get_last_stored_tag(const pullwire_group* group) {
+template <bool (*GetTag)(const pullwire_group*, std::uint64_t*)>
+std::vector<std::uint64_t> get_last_tag(const pullwire_group* group) {
   std::uint64_t tag = 0;
-  const bool has_tag = pullwire_group_get_last_stored_tag(group, &tag);
+  const bool has_tag = GetTag(group, &tag);
   return has_tag ? std::vector{tag} : std::vector<std::uint64_t>();
 }
 
@@ -164,7 +165,9 @@ std::vector<NativeMethod> list_sender_methods() {
       bind_method<get_recovered_state>("getRecoveredState"),
       bind_method<try_send<pullwire_group_try_send, pullwire_group>>("sendOnGroup"),
       bind_method<pullwire_group_get_connection>("getGroupConnection"),
-      bind_method<get_last_stored_tag>("getLastStoredTag"),
+      bind_method<get_last_tag<pullwire_group_get_last_stored_tag>>("getLastStoredTag"),
+      bind_method<get_last_tag<pullwire_group_get_last_high_priority_tag>>(
+          "getLastHighPriorityTag"),
       bind_method<pullwire_group_get_member_index>("getMemberIndex")};
 }
 

@@ -290,9 +290,10 @@ void bind_sql(py::module_& module) {
   module.def("open_sql_receipt_store", [](const py::object& database) {
     return open_database(database, sqlite::open_receipt_store, postgres::open_receipt_store);
   });
-  module.def("promote_postgres_store", [](const py::object& database) {
+  module.def("promote_postgres_store", [](const py::object& database, const py::object& mode) {
     const postgres::StoreOptions options = read_postgres_options(database);
-    get_value(call_without_gil([&] { return postgres::promote_store(options); }));
+    const auto converted = mode.is_none() ? std::nullopt : std::optional(read_promotion_mode(mode));
+    get_value(call_without_gil([&] { return postgres::promote_store(options, converted); }));
   });
   py::class_<PythonTransaction, std::shared_ptr<PythonTransaction>>(module, "Transaction")
       .def("execute", &PythonTransaction::execute)

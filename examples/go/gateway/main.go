@@ -16,8 +16,8 @@ func main() {
 			_, err := fmt.Println(completion.Tag, completion.Outcome)
 			return err // The outbox keeps an outcome until it is recorded.
 		}}))
-	defer sender.Close() // It stores the last acknowledgements, or their outcomes would come again.
-	group := must(sender.ConnectGroup(pullwire.GroupOptions{Name: "ledger", LaneCount: 8, Members: must(pullwire.ParseReceiverAddresses(os.Args[3:]...))}))
+	seeds := must(pullwire.ParseReceiverAddresses(os.Args[3:]...))
+	group := must(sender.ConnectGroup(pullwire.GroupOptions{Name: "ledger", Members: seeds, LaneCount: 8}))
 	lastTag, _ := group.LastStoredTag() // After a restart, the outbox has the lines up to this one.
 	ctx, input := context.Background(), bufio.NewReader(os.Stdin)
 	line, err := input.ReadBytes('\n')

@@ -53,6 +53,8 @@ typedef struct pullwire_sender_options {
   /* A pullwire_compression. It is off because the size of a compressed message can reveal its
      contents; see SenderOptions::compression. */
   uint64_t compression;
+  /* In nanoseconds; see Outbox::retention. */
+  int64_t outbox_retention;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {
@@ -228,8 +230,10 @@ pullwire_status pullwire_group_try_send(pullwire_group* group, const void* paylo
 pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout);
 /* The lanes or the members come first, in order. Returns NULL after the last one. */
 pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index);
-/* Returns false, and leaves `*tag`, if the outbox had none. */
+/* These return the last tag of the normal and of the high priority. They return false, and leave
+ * `*tag`, if the outbox had none. */
 bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag);
+bool pullwire_group_get_last_high_priority_tag(const pullwire_group* group, uint64_t* tag);
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key);
 
 /* A flush for event loops and bindings, which occupies no thread. It covers the messages that were

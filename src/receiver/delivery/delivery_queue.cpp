@@ -416,6 +416,12 @@ void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
   publish_state();
 }
 
+std::uint64_t DeliveryQueue::add_blocker(const DeliverySource& source) {
+  const std::scoped_lock lock(mutex_);
+  get_partition(source).retries.add_blocker(source, ++last_ticket_);
+  return last_ticket_;
+}
+
 void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t ticket) {
   const std::scoped_lock lock(mutex_);
   Partition& partition = get_partition(source);

@@ -111,6 +111,9 @@ class DeliveryQueue {
   /// From now on, flags the messages of `source` whose tags `row` has for another stream than
   /// `stream_id`.
   void add_foreign_tags(DeliverySource& source, const StreamId& stream_id, const TagRow& row);
+  /// Holds back the ordered messages of `source` that are pushed from now on, until
+  /// `remove_blocker` with the returned ticket.
+  std::uint64_t add_blocker(const DeliverySource& source);
   /// A delivery that went to its shard as released either comes again, or stops blocking.
   void resume_delivery(std::unique_ptr<Delivery> delivery);
   void remove_blocker(const DeliverySource& source, std::uint64_t ticket);

@@ -14,7 +14,7 @@ namespace pullwire {
 
 /// What a ReceiverConnection starts from.
 struct AcceptedAttach {
-  /// Null for a diagnostic attach.
+  /// Null for a diagnostic attach, and if `reply` is a GenerationRefusal.
   ConnectionRecord* record = nullptr;
   /// Has what the store and the record know; the shard adds its own fields.
   AttachReply reply;
@@ -26,7 +26,7 @@ struct AcceptedAttach {
 };
 
 /// The attaches of one connection are decided in the order of their arrival, and those of different
-/// connections share a transaction. See docs/storage.md.
+/// connections share a transaction. See docs/receipt-stores.md.
 class AttachQueue {
  public:
   /// Called once, but not by `add_attach` if that returns an error.

@@ -32,6 +32,8 @@ class PendingReceipts {
   /// For a settled message whose verdict was added to the streams. Returns the bytes of its memory
   /// that stay reserved until the verdict is stored.
   std::uint64_t add_settlement(const Delivery& delivery, std::size_t reply_size);
+  /// The next write ends the block with `ticket`.
+  void add_blocker(std::uint64_t ticket) { due_waiters_.blocker_tickets.push_back(ticket); }
   void refute_contest(const UniqueId& mark) { refuted_mark_ = mark; }
   /// Returns false if a write was already due.
   bool mark_due() { return !std::exchange(is_due_, true); }

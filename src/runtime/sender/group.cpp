@@ -134,15 +134,19 @@ Result<Group> Sender::connect_group(const GroupOptions& options) {
     for (std::uint32_t offset = 0; offset < layout->connection_names.size(); ++offset) {
       connections.emplace_back(layout->first_connection_index + offset, runtime_);
     }
-    return Group(layout->group_index, std::move(connections), layout->last_stored_tag, runtime_);
+    return Group(layout->group_index, std::move(connections), layout->last_stored_tag,
+                 layout->last_high_priority_tag, runtime_);
   });
 }
 
 Group::Group(std::uint32_t index, std::vector<Connection> connections,
-             std::optional<std::uint64_t> last_stored_tag, std::shared_ptr<SenderRuntime> runtime)
+             std::optional<std::uint64_t> last_stored_tag,
+             std::optional<std::uint64_t> last_high_priority_tag,
+             std::shared_ptr<SenderRuntime> runtime)
     : index_(index),
       connections_(std::move(connections)),
       last_stored_tag_(last_stored_tag),
+      last_high_priority_tag_(last_high_priority_tag),
       runtime_(std::move(runtime)) {}
 
 Result<MessageId> Group::send(std::span<const std::byte> payload, const SendOptions& options,

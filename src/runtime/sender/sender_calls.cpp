@@ -321,7 +321,7 @@ void SenderRuntime::acknowledge_outcomes(std::span<const Completion> completions
   }
   has_progress_ = true;
   if (is_durable_) {
-    const bool has_closed = has_closed_;
+    const bool has_closed = has_late_acknowledgement_ = has_closed_;
     finish_update(lock);
     if (has_closed) {
       release_finished_outbox();
@@ -410,6 +410,11 @@ RecoveredState SenderRuntime::get_recovered_state(std::uint32_t connection_index
   if (const auto lane_index = inspect_core(
           [&](const SenderCore& core) { return core.find_own_urgent_lane(connection_index); })) {
     merge_recovered_state(state, read_recovered_state(*lane_index), has_increasing_tags_);
+  } else if (inspect_core([&](const SenderCore& core) {
+               return core.get_priority(connection_index) == Priority::high;
+             })) {
+    // A group lists the urgent lane of a former plain connection as a connection of its own.
+    state.last_high_priority_tag = std::exchange(state.last_stored_tag, std::nullopt);
   }
   return state;
 }

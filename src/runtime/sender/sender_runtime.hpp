@@ -185,6 +185,8 @@ class SenderRuntime : public ProcessBound {
   Instant renew_flush(const FlushTargets& targets);
   /// Fails with `code` if the outbox has messages that no connection sends. Takes the lock.
   Status check_unconnected_names(ErrorCode code);
+  /// Waits for the write of the acknowledgements that came after `close`. Takes the lock.
+  Status wait_for_late_acknowledgements();
   /// Unlocks the directory of a closed sender that has nothing more to write. Takes the lock.
   void release_finished_outbox();
   void destroy_outbox();
@@ -247,6 +249,8 @@ class SenderRuntime : public ProcessBound {
   std::uint64_t written_note_count_ = 0;
   /// `close` no longer waits for the outbox.
   bool has_closed_ = false;
+  /// The application has acknowledged an outcome after `has_closed_` was set.
+  bool has_late_acknowledgement_ = false;
 
   std::vector<Completion::Data> completions_;
   std::vector<Event> new_events_;

@@ -33,7 +33,8 @@ ConnectionGroup::ConnectionGroup(Instant now, SenderContext& context, EndpointTa
     : context_(context),
       config_(std::move(config)),
       sender_hash_(hash_name(context.sender_name)),
-      members_(hash_keyed_names(config_)) {
+      members_(hash_keyed_names(config_)),
+      tag_ceiling_group_(context) {
   if (config_.lane_count != 0) {
     lanes_.emplace(now, context, endpoints, config_, store_, *connections.front(), stored_list);
   } else {
@@ -73,6 +74,14 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   }
   record.lane_count = config_.lane_count;
   connection.get_history().join_group(now, config_.name, encode_group_record(record));
+  if (connection.get_name() == make_urgent_lane_name(config_.name)) {
+    // The urgent lanes of members that were plain connections have the earlier messages.
+    for (SenderConnection* other : connections_) {
+      if (other->get_ledger().get_priority() == Priority::high && !other->is_report_only()) {
+        connection.add_predecessor(other->get_ledger());
+      }
+    }
+  }
   connections_.push_back(&connection);
   if (lanes_) {
     lanes_->add_connection(now, connection);
@@ -152,10 +161,7 @@ void ConnectionGroup::remove_finished_routes() {
 
 Instant ConnectionGroup::update_state(Instant now, bool is_full_poll) {
   remove_finished_routes();
-  const Instant hold_deadline = tag_ceiling_group_.update_state(now);
-  if (is_full_poll) {
-    tag_ceiling_group_.share_ceiling(now);
-  }
+  const Instant hold_deadline = tag_ceiling_group_.update_state(now, is_full_poll);
   return std::min(hold_deadline, check_waits(now, is_full_poll));
 }
 

@@ -10,9 +10,6 @@ constexpr Duration kUnlimitedTime = 5s;
 constexpr int kPauseDivisor = 100;
 /// The same on a backup uplink while messages wait. Without messages, it always needs a turn.
 constexpr int kBackupPauseDivisor = 16;
-/// A failure counts as continuous only while handshakes are requested within this time of each
-/// other. It exceeds the longest backoff of a return to the primary.
-constexpr Duration kMaxRequestGap = 2min;
 constexpr std::size_t kSynCount = 4;
 
 /// Returns what an unanswered probe costs beyond the bytes that the handshake sees: the repeated
@@ -40,7 +37,8 @@ bool HandshakeLimiter::is_fallback(const Route& route) const {
 }
 
 bool HandshakeLimiter::begin_handshake(Instant now) {
-  if (std::exchange(request_time_, now) < now - kMaxRequestGap) {
+  // A failure counts as continuous only while handshakes are requested.
+  if (std::exchange(request_time_, now) < now - HandshakeQueue::kMaxRequestGap) {
     clear_failures();
   }
   if (was_refused_ && is_limited(now) &&
@@ -57,10 +55,16 @@ void HandshakeLimiter::record_failure(Instant now, const Error& error) {
   was_refused_ = error.code != ErrorCode::timeout && error.code != ErrorCode::network;
 }
 
+void HandshakeLimiter::record_late_answer(const Route& route) {
+  if (const auto found = probes_.find(route); found != probes_.end()) {
+    found->second.is_turn_refunded = found->second.has_used_turn;
+  }
+}
+
 void HandshakeLimiter::clear_failures() {
   failure_time_ = kNever;
   was_refused_ = false;
-  probe_times_.clear();
+  probes_.clear();
 }
 
 Duration HandshakeLimiter::get_pause(Instant now, const Route& route) const {
@@ -76,12 +80,13 @@ bool HandshakeLimiter::take_probe(Instant now, const Route& route) {
   if (!is_limited(now)) {
     return true;
   }
-  Instant& probe_time = probe_times_.try_emplace(route, failure_time_).first->second;
-  if (now - probe_time < get_pause(now, route) &&
+  Probe& probe = probes_.try_emplace(route, Probe{failure_time_}).first->second;
+  const bool needs_turn = now - probe.time < get_pause(now, route) && !probe.is_turn_refunded;
+  if (needs_turn &&
       !context_.get_handshake_queue(is_unused_backup(route)).take_turn(now, {this, route})) {
     return false;
   }
-  probe_time = now;
+  probe = {.time = now, .has_used_turn = needs_turn};
   count_bytes(now, route, estimate_hidden_bytes(route), false);
   return true;
 }

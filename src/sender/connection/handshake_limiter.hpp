@@ -18,6 +18,9 @@ class HandshakeLimiter final : public RoutePolicy {
   /// another.
   bool begin_handshake(Instant now);
   void record_failure(Instant now, const Error& error);
+  /// The receiver has answered a probe on `route` after the timeout of its attempt. If that probe
+  /// has used a turn, the next one needs none, because a turn can begin at the end of an attempt.
+  void record_late_answer(const Route& route);
   /// An attach has succeeded, or new addresses, uplinks or credentials may let one succeed.
   void clear_failures();
   /// Takes whether the other uplinks had failed when the session last heard from the receiver.
@@ -29,6 +32,14 @@ class HandshakeLimiter final : public RoutePolicy {
                    bool is_received) override;
 
  private:
+  /// The latest probe on a route.
+  struct Probe {
+    Instant time;
+    bool has_used_turn = false;
+    /// Whether the next probe takes over that turn.
+    bool is_turn_refunded = false;
+  };
+
   bool is_backup(const Route& route) const;
   bool is_unused_backup(const Route& route) const { return !uses_backups_ && is_backup(route); }
   /// Returns false without a failure, and in its first seconds.
@@ -42,7 +53,7 @@ class HandshakeLimiter final : public RoutePolicy {
   /// The latest call of `begin_handshake`, and the latest one that returned true.
   Instant request_time_ = Instant::min();
   Instant start_time_ = Instant::min();
-  std::map<Route, Instant> probe_times_;
+  std::map<Route, Probe> probes_;
   bool was_refused_ = false;
   bool uses_backups_ = false;
 };

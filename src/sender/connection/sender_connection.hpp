@@ -5,7 +5,7 @@
 #include "sender/connection/group_store.hpp"
 #include "sender/connection/member_list_observer.hpp"
 #include "sender/connection/store_failover.hpp"
-#include "sender/rollback/attach_history.hpp"
+#include "sender/replay/promotion_handler.hpp"
 
 namespace pullwire {
 
@@ -54,6 +54,21 @@ class SenderConnection {
   bool is_removed() const { return is_removed_; }
   /// While it is held, it attaches but does not begin to transmit.
   void set_held(bool is_held) { is_held_ = is_held; }
+  /// It also does not begin to transmit while `predecessor`, which takes no further messages, has
+  /// pending ones.
+  void add_predecessor(const MessageLedger& predecessor) { predecessors_.push_back(&predecessor); }
+  /// Returns whether it is attached, and has compared the reply with its messages.
+  bool has_verified_attachment() const {
+    return find_attachment() != nullptr && attachment_->revert_detector != nullptr;
+  }
+  /// Returns the latest time at which its receiver has shown that it has no message of a discarded
+  /// run, or Instant::min() without a verified attachment.
+  Instant get_verified_time() const;
+  /// Returns how recent that time must be in its whole group, or Instant::min() if it is detached.
+  Instant get_required_verified_time() const;
+  /// While it is suspended, it transmits no data. Repeat the call after each `update_state`.
+  /// Returns whether it has ended a suspension.
+  bool set_suspended(bool is_suspended);
   /// From now on it counts as connected only at its primary, unless it has a ranking.
   void mark_group_member() { is_group_member_ = true; }
   /// Null while it is not attached.
@@ -146,10 +161,18 @@ class SenderConnection {
   /// `index` is that of the receiver that the event concerns.
   void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
   /// Reports why the primary does not take the connection back, unless that is known.
-  void report_refused_return(const Error& error);
+  void report_refused_return(const Attachment& probe);
   /// Returns whether the attachment's reply has the group's store, and otherwise detaches.
   bool verify_group_store(Instant now);
   void handle_reply(Instant now);
+  /// Returns whether the attachment has ended with a promotion that the connection now follows.
+  bool follow_promotion(Instant now);
+  /// Detaches if the sender has seen a later generation of the attachment's store.
+  void verify_generation(Instant now);
+  /// Reports why an attach at the receiver with `index` has failed.
+  void report_failed_attach(const Attachment& attachment, std::size_t index);
+  /// Lets the outbox evict only while the store works, since an outage may end with a replay.
+  void update_eviction_permit();
   /// Passes the latest list that the attachment has received to `list_observer_`.
   void forward_member_list(Instant now);
   void send_loss_acknowledgement();
@@ -200,6 +223,8 @@ class SenderConnection {
   /// Such a connection raises no `connected` or `disconnected` event.
   bool is_report_only_;
   bool is_held_ = false;
+  bool is_suspended_ = false;
+  std::vector<const MessageLedger*> predecessors_;
   /// Null outside a group.
   GroupStore* group_store_ = nullptr;
   /// Null unless the connection fetches its group's member list.
@@ -212,6 +237,8 @@ class SenderConnection {
   MessageLedger ledger_;
   AttachHistory history_;
   RevertDetector revert_detector_{ledger_, history_};
+  PromotionHandler promotion_handler_{context_, ledger_, history_};
+  bool may_evict_ = false;
   /// After a revert, the connection attaches as a new start of the sender would.
   UniqueId instance_id_ = context_.instance_id;
 

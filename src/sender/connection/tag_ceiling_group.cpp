@@ -1,12 +1,6 @@
 #include "sender/connection/tag_ceiling_group.hpp"
 
 namespace pullwire {
-namespace {
-
-/// Covers a failover, and a takeover from a dead instance of the outbox.
-constexpr Duration kMaxHoldTime = 3s;
-
-}  // namespace
 
 void TagCeilingGroup::add_connection(SenderConnection& connection) {
   connection.set_held(is_holding_ && connection.get_history().flags_resubmissions());
@@ -24,6 +18,7 @@ void TagCeilingGroup::remove_connection(const SenderConnection& connection) {
   if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) != 0) {
     reply_count_ = 0;
   }
+  revert_guard_.remove_connection(connection);
 }
 
 std::optional<std::uint64_t> TagCeilingGroup::find_ceiling() const {
@@ -37,12 +32,19 @@ std::optional<std::uint64_t> TagCeilingGroup::find_ceiling() const {
   return ceiling;
 }
 
-Instant TagCeilingGroup::update_state(Instant now) {
-  const std::size_t connection_count = connections_.size() + possible_connections_.size();
-  if (!connections_.front()->get_history().flags_resubmissions() ||
-      reply_count_ == connection_count) {
-    return kNever;
+Instant TagCeilingGroup::update_state(Instant now, bool is_full_poll) {
+  const bool flags_resubmissions = connections_.front()->get_history().flags_resubmissions();
+  const Instant deadline =
+      flags_resubmissions && !has_all_replies() ? check_first_replies(now) : kNever;
+  // Until then `check_first_replies` shares the ceiling, and may have flagged all tags.
+  if (is_full_poll && has_all_replies()) {
+    share_ceiling(now);
+    revert_guard_.start_verification(now, connections_);
   }
+  return std::min(deadline, revert_guard_.update_state(now, connections_, is_full_poll));
+}
+
+Instant TagCeilingGroup::check_first_replies(Instant now) {
   std::size_t reply_count = 0;
   for (SenderConnection* connection : possible_connections_) {
     reply_count += connection->get_history().has_attached() ? 1 : 0;
@@ -51,9 +53,9 @@ Instant TagCeilingGroup::update_state(Instant now) {
     reply_count += connection->get_history().has_reply() ? 1 : 0;
   }
   const bool has_new_reply = std::exchange(reply_count_, reply_count) != reply_count;
-  const bool is_complete = reply_count == connection_count;
+  const bool is_complete = has_all_replies();
   if (has_new_reply) {
-    hold_deadline_ = std::min(hold_deadline_, now + kMaxHoldTime);
+    hold_deadline_ = std::min(hold_deadline_, now + kMaxTagHoldTime);
   }
   if (is_holding_ ? !is_complete && now < hold_deadline_ : !has_new_reply) {
     return is_holding_ ? hold_deadline_ : kNever;
@@ -71,10 +73,6 @@ Instant TagCeilingGroup::update_state(Instant now) {
 }
 
 void TagCeilingGroup::share_ceiling(Instant now) {
-  // Until then `update_state` shares it, and may have flagged all tags.
-  if (reply_count_ != connections_.size() + possible_connections_.size()) {
-    return;
-  }
   const std::optional<std::uint64_t> ceiling = find_ceiling();
   for (SenderConnection* connection : connections_) {
     if (connection->get_history().get_tag_ceiling() < ceiling) {

@@ -1,15 +1,18 @@
 // Flags resubmissions across the connections among which an application spreads its tags.
 #pragma once
 
-#include "sender/connection/sender_connection.hpp"
+#include "sender/connection/revert_guard.hpp"
 
 namespace pullwire {
 
 /// A resubmission may take another connection than its original. The connections therefore share
 /// their highest tag ceiling, and transmit only once all have had a first reply. After a timeout,
-/// those with a reply transmit and flag every message.
+/// those with a reply transmit and flag every message. RevertGuard does the same for later
+/// attaches.
 class TagCeilingGroup {
  public:
+  explicit TagCeilingGroup(const SenderContext& context) : revert_guard_(context) {}
+
   /// Takes a connection that has not attached yet.
   void add_connection(SenderConnection& connection);
   /// Takes a report-only connection that may have belonged to the group. The group waits for its
@@ -24,12 +27,15 @@ class TagCeilingGroup {
 
   /// Call it after the connections' `update_state`. Returns when it should next be called, which
   /// is `now` if they must be updated again.
-  Instant update_state(Instant now);
-  /// Call it after `update_state` whenever a reply may have arrived. A later attach raises the
-  /// ceiling of its connection if the sender's memory was reverted.
-  void share_ceiling(Instant now);
+  Instant update_state(Instant now, bool is_full_poll);
 
  private:
+  Instant check_first_replies(Instant now);
+  /// A later attach raises the ceiling of its connection if the sender's memory was reverted.
+  void share_ceiling(Instant now);
+  bool has_all_replies() const {
+    return reply_count_ == connections_.size() + possible_connections_.size();
+  }
   std::optional<std::uint64_t> find_ceiling() const;
 
   std::vector<SenderConnection*> connections_;
@@ -40,6 +46,7 @@ class TagCeilingGroup {
   std::size_t reply_count_ = 0;
   Instant hold_deadline_ = kNever;
   bool is_holding_ = true;
+  RevertGuard revert_guard_;
 };
 
 }  // namespace pullwire

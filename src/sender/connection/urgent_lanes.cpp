@@ -45,7 +45,7 @@ void UrgentLanes::open_lane(Instant now, UrgentLane& lane, SenderConnection& con
     return;
   }
   connection.set_base_ledger(lane.base->get_ledger());
-  TagCeilingGroup& tags = lane.tag_ceiling_group.emplace();
+  TagCeilingGroup& tags = lane.tag_ceiling_group.emplace(context_);
   // The store compares a tag only with those of its own class.
   for (SenderConnection* member : {lane.base, &connection}) {
     if (const auto tag = member->get_ledger().get_recovered_state().last_stored_tag; tag > 0U) {
@@ -55,7 +55,7 @@ void UrgentLanes::open_lane(Instant now, UrgentLane& lane, SenderConnection& con
   tags.add_connection(*lane.base);
   if (!is_in_store && lane.base->get_history().has_reply()) {
     // That reply has shown that the base connection has no lane to wait for.
-    tags.update_state(now);
+    tags.update_state(now, true);
   }
   tags.add_connection(connection);
 }
@@ -105,6 +105,11 @@ void UrgentLanes::merge_statistics(std::vector<ConnectionStatistics>& connection
     base.delivered_messages += urgent->delivered_messages;
     base.delivered_bytes += urgent->delivered_bytes;
     base.rejected_messages += urgent->rejected_messages;
+    base.retained_messages += urgent->retained_messages;
+    base.retained_bytes += urgent->retained_bytes;
+    base.replay_window = std::min(base.replay_window, urgent->replay_window);
+    base.replay_pending_messages += urgent->replay_pending_messages;
+    base.store_generation = std::min(base.store_generation, urgent->store_generation);
     connections.erase(urgent);
   }
 }
@@ -114,7 +119,6 @@ void merge_recovered_state(RecoveredState& state, RecoveredState urgent, bool ha
   state.error = state.error ? state.error : urgent.error;
   std::vector<std::uint64_t> tags;
   if (has_increasing_tags) {
-    state.last_stored_tag = std::max(state.last_stored_tag, urgent.last_stored_tag);
     std::ranges::merge(state.pending_tags, urgent.pending_tags, std::back_inserter(tags));
   } else {
     tags = std::move(state.pending_tags);

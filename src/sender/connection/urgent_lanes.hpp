@@ -31,6 +31,8 @@ struct UrgentLane {
 /// the *public* ones, skip the urgent lanes.
 class UrgentLanes {
  public:
+  explicit UrgentLanes(const SenderContext& context) : context_(context) {}
+
   auto begin() { return lanes_.begin(); }
   auto end() { return lanes_.end(); }
 
@@ -64,6 +66,7 @@ class UrgentLanes {
 
   const UrgentLane* find_open_lane(std::string_view name) const;
 
+  const SenderContext& context_;
   std::deque<UrgentLane> lanes_;
   std::vector<UrgentLane*> open_lanes_;
   /// By connection index.

@@ -20,13 +20,16 @@ SenderSession::SenderSession(Instant now, SenderContext& context, CompletedHands
       peer_(std::move(handshake.peer)),
       start_time_(now),
       receive_time_(now),
+      ack_time_(now),
       keep_alive_time_(now + kKeepAliveInterval),
       state_(context, peer_.route,
              std::clamp<Duration>(handshake.round_trip_time, 100us, kMaxRoundTripTime),
              parameters.first_window),
       writer_(now, id_, *peer_.protector, state_),
       data_(state_, writer_),
-      control_(now, state_, writer_) {}
+      control_(now, state_, writer_) {
+  context.session_start_time = now;
+}
 
 Instant SenderSession::get_silence_start() const {
   // Counting timeouts keeps a pause of the sender itself from looking like silence.
@@ -95,6 +98,7 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
     sent_ends_[path->get_index()] = path->get_next_packet_number();
   }
   receive_time_ = now;
+  ack_time_ = packet.acks.empty() ? ack_time_ : now;
   keep_alive_time_ = now + kKeepAliveInterval + writer_.get_last_status().session_keep_alive_delay;
   arrival_path->get_keep_alive().add_bytes(datagram.bytes.size() +
                                            datagram.route.get_header_size());
@@ -116,7 +120,11 @@ const ReceiverPacket* SenderSession::handle_datagram(Instant now, const Datagram
       std::ranges::for_each(state_.paths, &SenderPath::expose_packets);
     }
     const Instant receiver_time = start_time_ + packet.window->timestamp;
-    state_.paths.handle_reply(now, *arrival_path, datagram.arrival_time - receiver_time);
+    const Duration one_way_delay = datagram.arrival_time - receiver_time;
+    state_.paths.handle_reply(now, *arrival_path, one_way_delay);
+    if (clock_stop_detector_.add_delay(now, one_way_delay)) {
+      context_.suspect_revert(now);
+    }
     apply_acks(now, packet, receiver_time, !arrival->is_out_of_order);
     if (arrival->is_highest) {
       for (const ConnectionWindowFrame& window : packet.connection_windows) {

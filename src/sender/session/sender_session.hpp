@@ -2,6 +2,7 @@
 #pragma once
 
 #include "path/received_packets.hpp"
+#include "sender/session/clock_stop_detector.hpp"
 #include "sender/session/control_transmitter.hpp"
 #include "sender/session/data_transmitter.hpp"
 #include "sender/session/reverted_end.hpp"
@@ -29,6 +30,8 @@ class SenderSession {
   /// Returns the latest time from which the receiver may count the lease of a sender with one
   /// address. An attach renews that lease too.
   Instant get_lease_time() const { return std::max(writer_.get_lease_time(), receive_time_); }
+  /// Returns when the latest ack arrived, or the start time. An ack would have shown a revert.
+  Instant get_ack_time() const { return ack_time_; }
   ConnectionSet& get_connections() { return state_.connections; }
   /// Returns false once every path has timed out since its last ack.
   bool is_answering() const {
@@ -86,6 +89,7 @@ class SenderSession {
   /// The zero of the session clock.
   Instant start_time_;
   Instant receive_time_;
+  Instant ack_time_;
   /// When the first keep-alive after `receive_time_` was due at the latest.
   Instant keep_alive_time_;
   /// The intervals without an answer, of which a pause of the sender adds one, and the last one's
@@ -96,6 +100,7 @@ class SenderSession {
   /// By path index, the next packet number when the latest valid packet arrived.
   std::array<std::uint64_t, kMaxPathCount> sent_ends_{};
   RevertedEnd reverted_end_ = RevertedEnd::none;
+  ClockStopDetector clock_stop_detector_;
   SessionState state_;
   SessionWriter writer_;
   DataTransmitter data_;

@@ -1,5 +1,7 @@
 #include "store/receipts/open_streams.hpp"
 
+#include "store/receipts/store_generation.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -72,7 +74,7 @@ Status OpenStreams::find_other_owners(ReceiptTransaction& transaction,
       const RowContent content = decode_row(stored.key, stored).value_or(RowContent());
       if (const auto* row = std::get_if<ConnectionRow>(&content);
           row != nullptr && !row->drained_sequences &&
-          row->ownership.incarnation == transaction.get_incarnation()) {
+          row->ownership.incarnation == get_ownership_incarnation(cache_)) {
         sharing_operations_.insert(operations[index]);
       }
     }

@@ -1,7 +1,7 @@
 /* The transactional consumer on PostgreSQL through a language's own driver and connection pool,
  * such as database/sql or JDBC. Link pullwire::postgres.
  *
- * A binding forwards each callback to its driver. It never reads, changes or repeats a statement,
+ * A binding forwards each callback to its driver. It never parses, changes or repeats a statement,
  * and needs no timeout, retry or lock of its own. */
 #ifndef PULLWIRE_SQL_DRIVER_H
 #define PULLWIRE_SQL_DRIVER_H
@@ -93,10 +93,18 @@ pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver
  * to 6 connections, and fails if the pool cannot provide 2. */
 pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_driver* driver,
                                                             pullwire_receipt_store** store);
+/* As pullwire_postgres_promote_store; `mode` must not be PULLWIRE_PROMOTION_NONE. */
+pullwire_status pullwire_postgres_promote_driver_store(const pullwire_sql_driver* driver,
+                                                       pullwire_promotion_mode mode);
 
 /* For `apply`. Returns the connection whose transaction it must use, or 0 for a consumer without a
  * driver. `begin` has been called, and the transaction has the claims of the messages. */
 uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transaction);
+/* Returns 1 if one of the statements in the `size` bytes at `text` would end the transaction, and
+ * otherwise 0. The binding must not send such a text of `apply`, nor its commit or rollback: behind
+ * a pooler, later statements would commit in another session. It fails that call and the whole
+ * `apply`, with the SQLSTATE 2D000. */
+int pullwire_postgres_has_transaction_end(const char* text, size_t size);
 /* For an `apply` that fails with an error or exception; return the result from `apply`. Fill the
  * fields from the driver's error if that is among the causes, and otherwise only `message`. The
  * consumer finds out whether the message, the database or the connection is at fault. */

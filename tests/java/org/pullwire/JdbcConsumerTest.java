@@ -40,7 +40,7 @@ import org.postgresql.ds.PGSimpleDataSource;
 /** The consumer on pgjdbc alone. A subclass repeats the tests behind a pool. */
 class JdbcConsumerTest extends EndpointCase {
   static final String URL = System.getProperty("test.database");
-  private static final String SCHEMA = "CREATE TABLE IF NOT EXISTS ledger"
+  static final String SCHEMA = "CREATE TABLE IF NOT EXISTS ledger"
       + " (position BIGSERIAL, tag BIGINT CHECK (tag <> 13), payload BYTEA)";
 
   DataSource dataSource;

@@ -124,9 +124,14 @@ class MessageTest extends EndpointCase {
       assertEquals(20, completions.size());
       assertEquals(group.getConnections().get(group.getMemberIndex(9)).index(),
           take(completions).connectionIndex());
+      group.send(PAYLOAD, SendOptions.ofTag(21).withPriority(Priority.HIGH));
+      receive(receiver).consume();
+      group.flush(TIMEOUT);
     }
     try (Sender sender = buildDurableSender().open()) {
-      assertEquals(OptionalLong.of(20), sender.connectGroup(options).getLastStoredTag());
+      Group group = sender.connectGroup(options);
+      assertEquals(OptionalLong.of(20), group.getLastStoredTag());
+      assertEquals(OptionalLong.of(21), group.getLastHighPriorityTag());
     }
   }
 

@@ -4,6 +4,8 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.nio.charset.StandardCharsets;
+import java.sql.DatabaseMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Set;
@@ -17,6 +19,10 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
  */
 final class BatchConnection implements AutoCloseable {
   private static final Set<String> REFUSED_METHODS = Set.of("commit", "rollback", "abort");
+  /** The methods whose first argument is SQL text, if it is a string. */
+  private static final Set<String> SQL_METHODS = Set.of("prepareStatement", "prepareCall",
+      "addBatch", "execute", "executeQuery", "executeUpdate", "executeLargeUpdate");
+  private static final String INVALID_TRANSACTION_TERMINATION = "2D000";
 
   private final java.sql.Connection connection;
   private final java.sql.Connection proxy;
@@ -24,6 +30,8 @@ final class BatchConnection implements AutoCloseable {
   /** Each call that reaches the server holds the read lock. */
   private final ReadWriteLock callLock = new ReentrantReadWriteLock();
   private volatile boolean isClosed;
+  /** The exception of the latest attempt to end the transaction. */
+  private volatile Exception refusal;
 
   BatchConnection(java.sql.Connection connection) {
     this.connection = connection;
@@ -32,6 +40,13 @@ final class BatchConnection implements AutoCloseable {
 
   java.sql.Connection getProxy() {
     return proxy;
+  }
+
+  /** Fails an {@code apply} that has tried to end its transaction, and caught the exception. */
+  void throwRefusal() throws Exception {
+    if (refusal != null) {
+      throw refusal;
+    }
   }
 
   /** Waits for the calls of the application's other threads, and refuses all later ones. */
@@ -46,10 +61,28 @@ final class BatchConnection implements AutoCloseable {
     }
   }
 
-  private static <T> T createProxy(Class<T> type, InvocationHandler handler) {
-    return type.cast(Proxy.newProxyInstance(BatchConnection.class.getClassLoader(),
-        new Class<?>[] {type}, (self, method, arguments) -> method.getName().equals("equals")
-            ? (Object) (self == arguments[0]) : handler.invoke(self, method, arguments)));
+  private <T> T createProxy(Class<T> type, InvocationHandler handler) {
+    InvocationHandler guard = (self, method, arguments) -> {
+      String name = method.getName();
+      if (name.equals("equals")) {
+        return self == arguments[0];
+      }
+      if (name.equals("getConnection")) {
+        return proxy;
+      }
+      if (name.equals("unwrap") && ((Class<?>) arguments[0]).isInstance(self)) {
+        return self;
+      }
+      if (SQL_METHODS.contains(name) && arguments != null && arguments[0] instanceof String text
+          && Native.hasTransactionEnd(text.getBytes(StandardCharsets.UTF_8))) {
+        refusal = new SQLException(
+            "apply must not end its transaction", INVALID_TRANSACTION_TERMINATION);
+        throw refusal;
+      }
+      return handler.invoke(self, method, arguments);
+    };
+    return type.cast(Proxy.newProxyInstance(
+        BatchConnection.class.getClassLoader(), new Class<?>[] {type}, guard));
   }
 
   private Object callConnection(Object self, Method method, Object[] arguments) throws Throwable {
@@ -63,14 +96,19 @@ final class BatchConnection implements AutoCloseable {
     boolean isSavepointRollback = name.equals("rollback") && arguments != null;
     if (REFUSED_METHODS.contains(name) && !isSavepointRollback
         || name.equals("setAutoCommit") && (Boolean) arguments[0]) {
-      throw new IllegalStateException(
+      refusal = new IllegalStateException(
           "apply must not call " + name + "; the consumer ends the transaction");
+      throw refusal;
     }
     Object result = forwardCallIfOpen(connection, method, arguments);
     if (result instanceof Statement statement) {
       openStatements.add(statement);
       return createProxy(method.getReturnType(),
           (ignored, called, values) -> callStatement(statement, called, values));
+    }
+    if (result instanceof DatabaseMetaData) {
+      return createProxy(DatabaseMetaData.class,
+          (ignored, called, values) -> forwardCallIfOpen(result, called, values));
     }
     return result;
   }
@@ -84,7 +122,7 @@ final class BatchConnection implements AutoCloseable {
     if (name.equals("close")) {
       openStatements.remove(statement);
     }
-    return name.equals("getConnection") ? proxy : forwardCall(statement, method, arguments);
+    return forwardCall(statement, method, arguments);
   }
 
   private Object forwardCallIfOpen(Object target, Method method, Object[] arguments)

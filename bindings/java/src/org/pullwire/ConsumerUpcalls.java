@@ -29,6 +29,7 @@ final class ConsumerUpcalls extends Upcalls {
     try {
       try (BatchConnection connection = driver.lendConnection(id)) {
         applier.apply(connection.getProxy(), batch);
+        connection.throwRefusal();
       } finally {
         batch.deactivate();
         driver.endLoan(id);

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 public final class Group extends Destination {
   private final List<Connection> connections;
   private final OptionalLong lastStoredTag;
+  private final OptionalLong lastHighPriorityTag;
 
   Group(Sender sender, long pointer) {
     super(sender, pointer);
@@ -19,6 +20,7 @@ public final class Group extends Destination {
         .takeWhile(connection -> connection != 0)
         .mapToObj(connection -> new Connection(sender, connection)).toList();
     lastStoredTag = LongStream.of(Native.getLastStoredTag(pointer)).findAny();
+    lastHighPriorityTag = LongStream.of(Native.getLastHighPriorityTag(pointer)).findAny();
   }
 
   /** Returns the lanes or the members' connections in their order, and then former ones. */
@@ -26,9 +28,17 @@ public final class Group extends Destination {
     return connections;
   }
 
-  /** Returns the highest tag that the outbox had when it was opened. Continue after it. */
+  /**
+   * Returns the highest tag of normal priority that the outbox had when it was opened. Continue the
+   * messages of that priority after it.
+   */
   public OptionalLong getLastStoredTag() {
     return lastStoredTag;
+  }
+
+  /** Like {@link #getLastStoredTag}, for the messages of high priority. */
+  public OptionalLong getLastHighPriorityTag() {
+    return lastHighPriorityTag;
   }
 
   /** Returns the index in {@link #getConnections} of the connection that takes {@code key}. */

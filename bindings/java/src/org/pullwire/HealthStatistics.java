@@ -7,4 +7,7 @@ public record HealthStatistics(
     Instant certificateExpiryTime,
     boolean storageFailing,
     long storageFaults,
-    long failingDeliveries) {}
+    long failingDeliveries,
+    long unpromotedAttaches,
+    long supersededAttaches,
+    long changedOutcomes) {}

@@ -90,6 +90,7 @@ final class Native {
       long group, byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions);
   static native long getGroupConnection(long group, long index);
   static native long[] getLastStoredTag(long group);
+  static native long[] getLastHighPriorityTag(long group);
   static native long getMemberIndex(long group, long key);
 
   // completion_queue.cpp
@@ -141,9 +142,11 @@ final class Native {
 
   // jdbc_driver.cpp
   static native long openDatabaseStore(byte[] driverOptions, Object driver);
+  static native void promoteDatabaseStore(byte[] driverOptions, Object driver, boolean isDiscard);
   static native void setSqlResult(long call, byte[] result);
   static native void setSqlError(long call, byte[] error);
   static native void addSqlWarning(long call, byte[] warning);
+  static native boolean hasTransactionEnd(byte[] text);
 
   // fleet.cpp
   static native byte[] listMembers(long store);
@@ -152,4 +155,7 @@ final class Native {
   static native void removeMember(long store, byte[] groupName, byte[] memberName);
   static native byte[] listGateways(long store);
   static native long forgetGateway(long store, byte[] senderName, byte[] outboxName);
+  static native long readGeneration(long store);
+  static native byte[] listLosses(long store);
+  static native void acknowledgeLosses(long store, byte[] losses);
 }

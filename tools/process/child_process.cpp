@@ -1,4 +1,4 @@
-#include "lab/run/child_process.hpp"
+#include "child_process.hpp"
 
 #include <fmt/format.h>
 #include <sched.h>
@@ -12,9 +12,9 @@
 #include <iterator>
 #include <thread>
 
-#include "lab/emulator/cpu_affinity.hpp"
+#include "runtime/os/cpu_affinity.hpp"
 
-namespace pullwire::lab {
+namespace pullwire::tool {
 namespace {
 
 Status enter_environment(const ProcessEnvironment& environment, pid_t parent) {
@@ -44,6 +44,15 @@ Status enter_environment(const ProcessEnvironment& environment, pid_t parent) {
 std::vector<pid_t> list_children(pid_t parent) {
   std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", parent));
   return {std::istream_iterator<pid_t>(file), std::istream_iterator<pid_t>()};
+}
+
+Status execute_program(const std::string& program, std::vector<std::string> arguments) {
+  arguments.insert(arguments.begin(), program);
+  std::vector<char*> pointers(arguments.size() + 1);
+  std::transform(arguments.begin(), arguments.end(), pointers.begin(),
+                 [](std::string& argument) { return argument.data(); });
+  ::execv(program.c_str(), pointers.data());
+  return make_errno_error(fmt::format("cannot execute {}", program));
 }
 
 ChildProcess::ChildProcess(ChildProcess&& other) noexcept
@@ -82,14 +91,8 @@ Result<ChildProcess> ChildProcess::start_function(const ProcessEnvironment& envi
 Result<ChildProcess> ChildProcess::start_program(const ProcessEnvironment& environment,
                                                  const std::string& program,
                                                  std::vector<std::string> arguments) {
-  arguments.insert(arguments.begin(), program);
-  std::vector<char*> pointers(arguments.size() + 1);
-  std::transform(arguments.begin(), arguments.end(), pointers.begin(),
-                 [](std::string& argument) { return argument.data(); });
-  return start_function(environment, [&]() -> Status {
-    ::execv(program.c_str(), pointers.data());
-    return make_errno_error(fmt::format("cannot execute {}", program));
-  });
+  return start_function(environment,
+                        [&] { return execute_program(program, std::move(arguments)); });
 }
 
 bool ChildProcess::is_running() {
@@ -138,4 +141,4 @@ Status ChildProcess::wait_for_exit(Instant deadline) {
   return {};
 }
 
-}  // namespace pullwire::lab
+}  // namespace pullwire::tool

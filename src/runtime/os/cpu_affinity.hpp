@@ -5,7 +5,7 @@
 
 #include <span>
 
-namespace pullwire::lab {
+namespace pullwire {
 
 /// Restricts the calling thread to `cpus`. An empty set changes nothing.
 inline void set_cpu_affinity(std::span<const unsigned> cpus) {
@@ -18,4 +18,4 @@ inline void set_cpu_affinity(std::span<const unsigned> cpus) {
   }
 }
 
-}  // namespace pullwire::lab
+}  // namespace pullwire

@@ -1,0 +1,3 @@
+if(PULLWIRE_BUILD_TOOLS AND PULLWIRE_BUILD_EXAMPLES)
+  add_python_tests()
+endif()

@@ -1,0 +1,52 @@
+// A message that the library rejects holds back its successors until that verdict is stored.
+#include "tests/sim/replay_fixture.hpp"
+
+namespace pullwire::sim {
+namespace {
+
+class RefusalOrderTest : public ReplayTest {
+ protected:
+  /// Lets the receiver's own writes wait, while its application's transactions commit. The next
+  /// receiver then has only what those have stored.
+  void expect_order_after_a_crash() {
+    world_->run_for(500ms);
+    world_->kill_receiver(kPrimary);
+    get_receiver().get_host().resume_store();
+    get_receiver().access_behavior() = {};
+    world_->start_receiver(kPrimary);
+    world_->finish_work(20s);
+    EXPECT_EQ(list_applied_tags().size(), get_messages().size());
+    EXPECT_TRUE(std::ranges::is_sorted(list_applied_tags()));
+  }
+};
+
+TEST_F(RefusalOrderTest, MessageWithAnUnknownHeaderIsNotAppliedAfterItsSuccessor) {
+  start_world();
+  // Every second start knows the header.
+  world_->kill_receiver(kPrimary);
+  world_->start_receiver(kPrimary);
+  send_unreplicated_messages(1);
+  get_receiver().get_host().pause_store();
+  get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
+  send_messages(kOriginal, 1, 100);
+  expect_order_after_a_crash();
+}
+
+TEST_F(RefusalOrderTest, MessageAtTheDeliveryLimitIsNotAppliedAfterItsSuccessor) {
+  config_.deployment.max_delivery_count = 1;
+  start_world();
+  get_receiver().access_behavior().is_settling = false;
+  send_and_wait();
+  // The restart fences the write of the rejection, which the next attach then adopts.
+  get_database().restart();
+  get_receiver().access_behavior().release_probability = 1;
+  get_receiver().access_behavior().is_settling = true;
+  run_until_event(get_receiver(), EventKind::connected);
+  get_receiver().get_host().pause_store();
+  get_receiver().access_behavior() = {};
+  send_messages(kOriginal, 1, 100);
+  expect_order_after_a_crash();
+}
+
+}  // namespace
+}  // namespace pullwire::sim
