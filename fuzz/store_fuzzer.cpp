@@ -16,10 +16,6 @@ constexpr std::string_view kDirectory = "/store";
 constexpr std::size_t kMaxStepCount = 12;
 constexpr LogOptions kOptions{.min_checkpoint_offset = 2 * kLogBlockSize,
                               .retained_file_size = 4 * kLogBlockSize};
-constexpr RetentionLimits kRetention{.max_age = 160,
-                                     .max_size = 16 * kLogBlockSize,
-                                     .max_buffer_charge = 2 * kMinMessageCharge,
-                                     .max_file_size = 3 * kLogBlockSize};
 
 // The empty store on `disk` supplies the file names and the header that identify the format.
 void write_files(FuzzInput& input, lab::FakeDisk& disk) {
@@ -52,57 +48,6 @@ void write_files(FuzzInput& input, lab::FakeDisk& disk) {
       PW_CHECK(file.write_bytes(offset, {&damage, 1}));
     } else {
       PW_CHECK(file.truncate_to(input.take_value<std::uint16_t>() % (size + 1)));
-    }
-  }
-}
-
-/// Commits arbitrary records that retain, reopen, discard and evict messages.
-void write_retained_messages(FuzzInput& input, OutboxStore& store) {
-  std::uint64_t next_sequence = 0;
-  std::uint64_t time = 1;
-  for (std::size_t step_count = input.take_byte() % (4 * kMaxStepCount); step_count > 0;
-       --step_count) {
-    const std::uint8_t selector = input.take_byte();
-    const std::uint64_t sequence = input.take_byte() % (next_sequence + 1);
-    const IntervalSet sequences = make_interval_set({sequence, sequence + selector % 8});
-    StoredOutcome outcome{
-        .sequence = sequence, .outcome = static_cast<Outcome>(selector % 4), .outcome_time = time};
-    std::vector<OutboxRecord> records;
-    if (selector < 80) {
-      records.push_back({"retaining", StreamStart{{}, selector < 20 ? next_sequence : 0}});
-      records.push_back(
-          {"retaining", StoredMessage{.sequence = next_sequence++,
-                                      .payload = copy_payload(input.take_bytes(selector))}});
-    } else if (selector < 200) {
-      outcome.is_replayed = selector >= 160;
-      outcome.changed_from = selector >= 190 ? std::optional(Outcome::delivered) : std::nullopt;
-      records.push_back({"retaining", outcome});
-    } else if (selector < 230) {
-      records.push_back({"retaining", StoredReopen{sequences}});
-    } else if (selector < 240) {
-      records.push_back({"retaining", StoredDiscard{sequences}});
-    } else {
-      time += input.take_byte();
-      store.update_retention({time, {{"retaining", selector % 2 == 0}}});
-    }
-    PW_CHECK(store.commit_records(records));
-  }
-}
-
-/// Replays all that the connection retains, which must leave no message reopened.
-void replay_retained_messages(const std::string& name, OutboxStore& store) {
-  const OutboxRecord reopen{name, StoredReopen{make_interval_set({0, UINT64_MAX})}};
-  PW_CHECK(store.commit_records({&reopen, 1}));
-  const IntervalSet replayed = store.take_retention_changes()[name].replayed_messages;
-  for (const Interval& sequences : replayed) {
-    const auto result = store.read_messages({name, sequences, UINT64_MAX});
-    PW_CHECK(result && result->messages.size() == result->retained_outcomes.size());
-    for (const StoredMessage& message : result->messages) {
-      StoredOutcome outcome = result->retained_outcomes.at(message.sequence);
-      outcome.is_replayed = true;
-      const OutboxRecord record{name, std::move(outcome)};
-      PW_CHECK(store.commit_records({&record, 1}));
-      PW_CHECK(!store.take_retention_changes()[name].replayed_messages.contains(message.sequence));
     }
   }
 }
@@ -140,19 +85,11 @@ void write_damaged_outbox(FuzzInput& input, lab::FakeDisk& disk, OutboxStore& st
 }
 
 void fuzz_outbox(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {
-  const std::uint8_t selector = input.take_byte();
-  const RetentionLimits retention = (selector & 2U) != 0 ? kRetention : RetentionLimits();
   const auto open_outbox = [&] {
-    return open_directory_outbox(disk, random, kDirectory, kOptions, 3 * kMinMessageCharge,
-                                 retention);
+    return open_directory_outbox(disk, random, kDirectory, kOptions, 3 * kMinMessageCharge);
   };
   PW_CHECK(open_outbox());
-  if ((selector & 1U) != 0) {
-    if ((selector & 4U) != 0) {
-      write_retained_messages(input, *open_directory_outbox(disk, random, kDirectory, kOptions,
-                                                            3 * kMinMessageCharge, kRetention)
-                                          ->store);
-    }
+  if (input.take_flag()) {
     write_damaged_outbox(input, disk, *open_outbox()->store);
   } else {
     write_files(input, disk);
@@ -165,7 +102,6 @@ void fuzz_outbox(FuzzInput& input, lab::FakeDisk& disk, RandomSource& random) {
   }
   for (const auto& [name, connection] : outbox->recovered.connections) {
     PW_CHECK(outbox->store->read_entries(name, 0));
-    replay_retained_messages(name, *outbox->store);
   }
   const OutboxRecord record{"receiver", StoredReceiptStoreId{}};
   PW_CHECK(is_readable && outbox->store->commit_records({&record, 1}));

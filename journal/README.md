@@ -90,7 +90,6 @@ Each page records one decision: the problem, the options with their numbers, wha
 | --- | --- |
 | [The log: two files that take turns](log-format.md) | Current |
 | [An outbox bounded by its disk](outbox-segments.md) | Current |
-| [Retained messages in the outbox](retention.md) | Current |
 | [A receipt store is a table of versioned rows](receipt-rows.md) | Current |
 | [Old rows of a receipt directory stay on disk](receipt-directory.md) | Current |
 | [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
@@ -105,7 +104,6 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Foreign keys and pragmas in a SQLite consumer](sqlite-foreign-keys.md) | Current |
 | [Restoring a SQLite store](sqlite-restores.md) | Current |
 | [A copy of a SQL store](store-location.md) | Current |
-| [Generations of a receipt store](store-generations.md) | Current |
 | [Which failed statements reject a message](failure-attribution.md) | Current |
 | [An earlier log format is imported whole or refused](earlier-log-formats.md) | Current |
 | [An audit log is complete only while it is open](audit-closed-gaps.md) | Current |
@@ -142,8 +140,6 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The file history is complete only since it was opened](file-history.md) | Current |
 | [Statistics of a whole backlog](backlog-statistics.md) | Current |
 | [The member list and the reports of gateways](fleet-state.md) | Current |
-| [Replay: finished messages become pending again](replay.md) | Current |
-| [Telling when a replay is complete](replay-progress.md) | Current |
 | [One command runs a group on one host](local-cluster.md) | Current |
 
 ## Testing and the lab
@@ -153,10 +149,10 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The deterministic simulator](simulator.md) | Current |
 | [An oracle that models the disks](simulator-oracle.md) | Current |
 | [The simulator under fenced ownership](simulator-ownership.md) | Current |
-| [Replay in the simulator](replay-simulation.md) | Current |
 | [Bugs that the simulator found](simulator-bugs.md) | Current |
 | [The Spin model of attach, receipts and outcomes](protocol-model.md) | Current |
 | [Fuzzing the state machines through a real peer](fuzzing.md) | Current |
+| [What was kept of the refused work on replay](refused-work.md) | Current |
 | [The independent check](independent-check.md) | Current |
 | [External regression scripts that no longer hold](regression-scripts.md) | Current |
 | [Records, checker and floor](checker-and-floor.md) | Current |

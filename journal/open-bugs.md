@@ -34,8 +34,6 @@ Developers found those without a test, as the limits of their fixes:
 | Bug | Cause, and any attempt |
 | --- | --- |
 | An unflagged resubmission after a revert within a second | [No end has evidence of that revert](group-resubmissions.md#what-remains). Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
-| A false loss after a partial replay and a failback | By reasoning only; no seed shows it. [The restored lineage](replay.md#diverged-copies-of-a-store) marks every later outcome as diverged, also one from a commit that both copies have. Such a message is listed if it is discarded or evicted. Comparing fingerprints before a discard is untried. |
-| Early eviction after a start with a clock that is ahead | The age of a retained message includes the wall time between two runs. Untried: counting only the time while the outbox is open. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 | A lane stays at an inactive member | The simulator, seeds 9000000302379 and 9000000315434, each with a greedy sender. The return probe succeeds, and `FailoverPolicy::decide_return` refuses because of the target's peak wait. It does not consider that the current member is inactive. No fix was tried. |

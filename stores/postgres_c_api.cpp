@@ -1,6 +1,5 @@
 // The PostgreSQL entry points of the C ABI.
 #include "c_api.hpp"
-#include "c_api/store_calls.hpp"
 #include "pullwire/postgres.hpp"
 
 namespace pullwire::c_api {
@@ -38,13 +37,9 @@ pullwire_status pullwire_postgres_open_consumer(const pullwire_postgres_options*
       [&] { return export_consumer(options, open_consumer, dereference(consumer, "consumer")); });
 }
 
-pullwire_status pullwire_postgres_promote_store(const pullwire_postgres_options* database,
-                                                pullwire_promotion_mode mode) {
+pullwire_status pullwire_postgres_promote_store(const pullwire_postgres_options* database) {
   return call_guarded([&] {
-    const Result<UniqueId> store_id = postgres::promote_store(
-        read_database(database), std::bit_cast<unsigned>(mode) == PULLWIRE_PROMOTION_NONE
-                                     ? std::nullopt
-                                     : std::optional(read_promotion_mode(mode)));
+    const Result<UniqueId> store_id = postgres::promote_store(read_database(database));
     return store_id ? Status() : store_id.error();
   });
 }

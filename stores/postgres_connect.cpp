@@ -191,7 +191,7 @@ Result<PostgresPollingStatusType> advance_connection(PGconn* handle) {
     }
     if (std::string_view(PQgetvalue(result.get(), 0, 0)) != "off") {
       return make_postgres_error(std::string("the session on host ") + PQhost(handle) +
-                                 " is read-only, as a replica is during its recovery");
+                                 " is read-only");
     }
   }
   return PGRES_POLLING_READING;

@@ -1,6 +1,5 @@
 // The functions of pullwire/sql_driver.h.
 #include "c_api.hpp"
-#include "c_api/store_calls.hpp"
 #include "postgres_driver_connection.hpp"
 #include "postgres_lexer.hpp"
 #include "postgres_store.hpp"
@@ -105,16 +104,6 @@ pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_d
     postgres::SharedDriver shared = postgres::read_driver(driver);
     pullwire_receipt_store*& output = dereference(store, "store");
     return export_store(postgres::open_driver_receipt_store(std::move(shared)), output);
-  });
-}
-
-pullwire_status pullwire_postgres_promote_driver_store(const pullwire_sql_driver* driver,
-                                                       pullwire_promotion_mode mode) {
-  return call_guarded([&] {
-    postgres::SharedDriver shared = postgres::read_driver(driver);
-    const auto store_id =
-        postgres::promote_driver_store(std::move(shared), read_promotion_mode(mode));
-    return store_id ? Status() : store_id.error();
   });
 }
 

@@ -3,24 +3,16 @@
 // A store's *location* is its cluster's system identifier, its database and its schema. One row of
 // pullwire_rows has it, so that each copy of the receipts has it too, and so that a role without
 // the right to change tables can add it. The row's key is above those of all other rows.
-//
-// The row also has the server's timeline, which the promotion of a replica or a point-in-time
-// recovery changes. It is compared only in a store that has a generation row.
 #pragma once
 
 #include <string_view>
 
-#include "store/receipts/store_generation.hpp"
-
 namespace pullwire::postgres {
 
 #define PULLWIRE_LOCATION_KEY R"((decode('ffff', 'hex') || 'location'::bytea))"
-#define PULLWIRE_HAS_GENERATION "EXISTS (SELECT FROM pullwire_rows WHERE key = 'n'::bytea)"
 #define PULLWIRE_CURRENT_LOCATION                                                          \
   "(SELECT convert_to(jsonb_build_object("                                                 \
   "   'system_identifier', (SELECT system_identifier::text FROM pg_control_system()),"     \
-  "   'timeline', CASE WHEN NOT pg_is_in_recovery()"                                       \
-  "               THEN left(pg_walfile_name(pg_current_wal_lsn()), 8) END,"                \
   "   'database_oid', d.oid, 'database_name', d.datname,"                                  \
   "   'schema_oid', n.oid, 'schema_name', n.nspname)::text, 'UTF8')"                       \
   " FROM pg_database AS d, pg_class AS c JOIN pg_namespace AS n ON n.oid = c.relnamespace" \
@@ -38,16 +30,9 @@ inline constexpr const char* kCreateRecordLocation =
     "  END IF;"
     "END $$ LANGUAGE plpgsql SET enable_seqscan = off";
 
-#define PULLWIRE_REPLACE_LOCATION                               \
-  "UPDATE pullwire_rows SET value = " PULLWIRE_CURRENT_LOCATION \
-  " WHERE key = " PULLWIRE_LOCATION_KEY
-
-inline constexpr const char* kReplaceLocation = PULLWIRE_REPLACE_LOCATION;
-
-/// A store with a generation moves only together with a new one.
-inline constexpr const char* kAcceptCopy = "DO $$ BEGIN IF " PULLWIRE_HAS_GENERATION
-                                           " THEN PERFORM pullwire_verify_location();"
-                                           " ELSE " PULLWIRE_REPLACE_LOCATION "; END IF; END $$";
+inline constexpr const char* kReplaceLocation =
+    "UPDATE pullwire_rows SET value = " PULLWIRE_CURRENT_LOCATION
+    " WHERE key = " PULLWIRE_LOCATION_KEY;
 
 /// The SQLSTATE with which pullwire_verify_location fails.
 inline constexpr std::string_view kStoreIsCopyState = "PW001";
@@ -59,8 +44,6 @@ inline constexpr const char* kCreateVerifyLocation = R"(
     recorded JSONB := (SELECT convert_from(value, 'UTF8')::jsonb FROM pullwire_rows
                        WHERE key = )" PULLWIRE_LOCATION_KEY R"();
     actual JSONB := convert_from()" PULLWIRE_CURRENT_LOCATION R"(, 'UTF8')::jsonb;
-    modes TEXT := CASE WHEN )" PULLWIRE_HAS_GENERATION R"( THEN
-      ' with --replay after a failover, or with --discard after a deliberate restore' END;
   BEGIN
     IF recorded <> actual AND (
          recorded->>'system_identifier' = actual->>'system_identifier'
@@ -72,25 +55,13 @@ inline constexpr const char* kCreateVerifyLocation = R"(
                recorded->>'schema_name')) IS NOT TRUE THEN
       RAISE SQLSTATE 'PW001' USING MESSAGE = format(
         'the receipt store in %I.%I of cluster %s is a copy of the one in %I.%I of cluster %s; '
-        'if it replaces that one, stop the original and run `pullwire store promote`%s',
+        'if it replaces that one, stop the original and run `pullwire store promote`',
         actual->>'database_name', actual->>'schema_name', actual->>'system_identifier',
-        recorded->>'database_name', recorded->>'schema_name', recorded->>'system_identifier',
-        modes);
-    END IF;
-    IF modes IS NOT NULL AND recorded->>'timeline' <> actual->>'timeline' THEN
-      RAISE SQLSTATE 'PW001' USING MESSAGE = format(
-        'the receipt store is a replica or a recovered backup: it has timeline %s instead of %s; '
-        'if it replaces the primary, stop that one and run `pullwire store promote`%s',
-        actual->>'timeline', recorded->>'timeline', modes);
+        recorded->>'database_name', recorded->>'schema_name', recorded->>'system_identifier');
     END IF;
   END $$ LANGUAGE plpgsql SET enable_seqscan = off)";
-// Both errors must have the text, or a receiver raises no `promotion_required`.
-static_assert(std::string_view(kCreateVerifyLocation).find(kPromoteCommandText) <
-              std::string_view(kCreateVerifyLocation).rfind(kPromoteCommandText));
 
-#undef PULLWIRE_REPLACE_LOCATION
 #undef PULLWIRE_CURRENT_LOCATION
-#undef PULLWIRE_HAS_GENERATION
 #undef PULLWIRE_LOCATION_KEY
 
 }  // namespace pullwire::postgres

@@ -2,14 +2,12 @@
 #pragma once
 
 #include "postgres_driver_session.hpp"
-#include "pullwire/promotion.hpp"
 
 namespace pullwire::postgres {
 
 /// Fills in the default timeouts. Throws std::invalid_argument, like the other conversions.
 SharedDriver read_driver(const pullwire_sql_driver* driver);
 Result<std::shared_ptr<ReceiptStore>> open_driver_receipt_store(SharedDriver driver);
-Result<UniqueId> promote_driver_store(SharedDriver driver, PromotionMode mode);
 /// The native handle of a transaction is a DriverConnection.
 Result<Consumer> open_driver_consumer(SharedDriver driver, ConsumerOptions options);
 

@@ -6,8 +6,6 @@
 #include <array>
 #include <utility>
 
-#include "store/receipts/receipt_rows.hpp"
-
 namespace pullwire::sql {
 namespace {
 
@@ -153,10 +151,6 @@ Status RowTransaction::write_rows(std::vector<StoredRow> rows) {
   Statement update{dialect_.update_rows};
   Statement deletion{dialect_.delete_rows};
   for (StoredRow& row : rows) {
-    // No attach may find a new location with the former generation, or the reverse.
-    if (row.key == kGenerationRowKey && dialect_.replace_location != nullptr) {
-      queue_statement({dialect_.replace_location});
-    }
     Statement& statement = row.value.empty() ? deletion : (row.version == 1 ? insertion : update);
     statement.batch.push_back(
         {Blob{std::move(row.key)}, make_value(row.version), Blob{std::move(row.value)}});

@@ -32,11 +32,7 @@ std::vector<CommandEntry> list_commands() {
        {"doctor", "send", "receive"}},
       {"inspect", "Show or export an outbox, a receipt directory or an audit log",
        create_inspect_command},
-      {"store losses", "List the messages that a promoted store lacks for good",
-       create_store_losses_command},
-      {"outbox reset-generation", "Make a stopped gateway forget the promotions that it has seen",
-       create_outbox_reset_generation_command},
-      {"store promote", "Let a replica, a backup or a copy of a store replace its original",
+      {"store promote", "Let a copy of a PostgreSQL store replace its original",
        create_store_promote_command},
       {"store upgrade", "Create or upgrade the tables of a PostgreSQL store",
        create_store_upgrade_command},
@@ -124,7 +120,6 @@ std::unique_ptr<Command> parse_arguments(std::span<char*> arguments, OutputOptio
                                                  pullwire_version(), kProtocolVersion));
   root.require_subcommand(1);
   root.add_subcommand("cert", "Create, issue and revoke certificates")->require_subcommand(1);
-  root.add_subcommand("outbox", "Repair a directory outbox")->require_subcommand(1);
   root.add_subcommand("store", "Manage a receipt store")->require_subcommand(1);
   root.add_subcommand("group", "Manage the member lists of groups")->require_subcommand(1);
   root.add_subcommand("ingress", "Manage the ingress rule of a Linux router")

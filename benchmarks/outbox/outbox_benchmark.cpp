@@ -1,6 +1,5 @@
 // Replays a scenario's messages into one outbox per gateway, with no network, and prints the
-// latency that the disk alone adds: the wait for a message's commit and for its outcome's. The
-// scenario's `retention_s` applies.
+// latency that the disk alone adds: the wait for a message's commit and for its outcome's.
 #include <fmt/core.h>
 
 #include <deque>
@@ -28,7 +27,6 @@ struct GatewayResult {
 GatewayResult replay_messages(OutboxStore& outbox, const std::vector<ScheduledMessage>& messages,
                               ByteSpan payload, Clock::time_point start, Duration warmup) {
   GatewayResult result;
-  result.status = outbox.commit_records({{{"aggregator", StreamStart()}}});
   // The arrival time of the outcome of each message from `next_outcome` to `next_message`.
   std::deque<Duration> outcome_times;
   std::size_t next_message = 0;
@@ -37,14 +35,10 @@ GatewayResult replay_messages(OutboxStore& outbox, const std::vector<ScheduledMe
         start + std::min(next_message < messages.size() ? messages[next_message].due : kNoTimeout,
                          outcome_times.empty() ? kNoTimeout : outcome_times.front()));
     const Duration now = Clock::now() - start;
-    const std::uint64_t time = to_microseconds(now) + 1;
-    outbox.update_retention({time, {{"aggregator", true}}});
     std::vector<OutboxRecord> records;
     std::size_t outcome_end = next_outcome;
     for (; !outcome_times.empty() && outcome_times.front() <= now; outcome_times.pop_front()) {
-      records.push_back({"aggregator", StoredOutcome{.sequence = outcome_end,
-                                                     .outcome = Outcome::delivered,
-                                                     .outcome_time = time}});
+      records.push_back({"aggregator", StoredOutcome{.sequence = outcome_end}});
       records.push_back({"aggregator", StoredAcknowledgement{outcome_end++}});
     }
     for (; next_message < messages.size() && messages[next_message].due <= now; ++next_message) {
@@ -71,9 +65,8 @@ Status run_benchmark(const Scenario& scenario, const std::filesystem::path& dire
   random.fill_bytes(payload);
   std::vector<std::unique_ptr<OutboxStore>> outboxes;
   for (std::uint32_t gateway = 0; gateway < scenario.gateways.size(); ++gateway) {
-    auto outbox = open_directory_outbox(
-        get_posix_file_system(), random, directory / std::to_string(gateway), {}, kMaxSegmentCharge,
-        choose_retention_limits(scenario.retention, Outbox().max_size));
+    auto outbox =
+        open_directory_outbox(get_posix_file_system(), random, directory / std::to_string(gateway));
     if (!outbox) {
       return outbox.error();
     }

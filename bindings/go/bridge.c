@@ -36,10 +36,6 @@ static void forward_gateway(void* target, const pullwire_gateway_status* status)
   pullwireVisit((uintptr_t)target, (void*)status);
 }
 
-static void forward_loss(void* target, const pullwire_lost_messages* loss) {
-  pullwireVisit((uintptr_t)target, (void*)loss);
-}
-
 static void forward_text(void* target, const char* text, size_t size) {
   pullwire_bytes bytes = {text, size};
   pullwireVisit((uintptr_t)target, &bytes);
@@ -124,11 +120,6 @@ pullwire_status bridge_list_members(pullwire_receipt_store* store, uintptr_t tar
 pullwire_status bridge_list_gateways(pullwire_receipt_store* store, uintptr_t target,
                                      pullwire_error* error) {
   return pullwire_list_gateways_with_error(store, forward_gateway, (void*)target, error);
-}
-
-pullwire_status bridge_list_losses(pullwire_receipt_store* store, uintptr_t target,
-                                   pullwire_error* error) {
-  return pullwire_list_losses_with_error(store, forward_loss, (void*)target, error);
 }
 
 pullwire_status bridge_format_metrics(pullwire_metrics* metrics,

@@ -44,8 +44,6 @@ pullwire_status bridge_list_members(pullwire_receipt_store* store, uintptr_t tar
                                     pullwire_error* error);
 pullwire_status bridge_list_gateways(pullwire_receipt_store* store, uintptr_t target,
                                      pullwire_error* error);
-pullwire_status bridge_list_losses(pullwire_receipt_store* store, uintptr_t target,
-                                   pullwire_error* error);
 /* Formats the one of the two statistics that is not NULL. */
 pullwire_status bridge_format_metrics(pullwire_metrics* metrics,
                                       const pullwire_sender_statistics* sender_statistics,

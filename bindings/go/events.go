@@ -3,8 +3,6 @@ package pullwire
 // #include "bridge.h"
 import "C"
 
-import "unsafe"
-
 // EventKind is the kind of an [Event].
 type EventKind int
 
@@ -29,14 +27,6 @@ const (
 	// EventDeliveryFailing means that the message in Ranges keeps being released.
 	EventDeliveryFailing    EventKind = C.PULLWIRE_EVENT_DELIVERY_FAILING
 	EventIngressRuleMissing EventKind = C.PULLWIRE_EVENT_INGRESS_RULE_MISSING
-	// EventStoreSuperseded means that a receiver's store is from before the latest promotion.
-	EventStoreSuperseded EventKind = C.PULLWIRE_EVENT_STORE_SUPERSEDED
-	// EventPromotionRequired means that the connection waits for `pullwire store promote`.
-	EventPromotionRequired EventKind = C.PULLWIRE_EVENT_PROMOTION_REQUIRED
-	// EventReplayStarted means that the finished messages in Ranges are sent again.
-	EventReplayStarted EventKind = C.PULLWIRE_EVENT_REPLAY_STARTED
-	// EventOutcomeChanged reports that a replay has given ChangedOutcomes another result.
-	EventOutcomeChanged EventKind = C.PULLWIRE_EVENT_OUTCOME_CHANGED
 )
 
 // String returns a name such as "receipts_lost".
@@ -46,7 +36,7 @@ func (kind EventKind) String() string {
 
 // isReport returns whether the event comes again after a restart until it is acknowledged.
 func (kind EventKind) isReport() bool {
-	return kind == EventReceiptsLost || kind == EventOutboxBehind || kind == EventOutcomeChanged
+	return kind == EventReceiptsLost || kind == EventOutboxBehind
 }
 
 // StreamRange is the messages of one stream with the sequence numbers [Begin, End). In
@@ -66,19 +56,6 @@ type SettledTags struct {
 	LaterTags []uint64
 }
 
-// ChangedOutcome is the result of a replayed message, which replaces that of its [Completion].
-type ChangedOutcome struct {
-	ID  MessageID
-	Tag uint64
-	// PreviousOutcome equals Outcome if only the reply has changed.
-	PreviousOutcome Outcome
-	Outcome         Outcome
-	RejectionCode   uint32
-	RejectionReason string
-	Reply           []byte
-	ReplyDropped    bool
-}
-
 // Event is a change of an endpoint's state, or a rollback report.
 type Event struct {
 	Kind EventKind
@@ -89,21 +66,19 @@ type Event struct {
 	// Priority is the class of the messages that the event concerns.
 	Priority Priority
 	// Err is nil or an *Error.
-	Err             error
-	Ranges          []StreamRange
-	SettledTags     []SettledTags
-	ChangedOutcomes []ChangedOutcome
+	Err         error
+	Ranges      []StreamRange
+	SettledTags []SettledTags
 }
 
 func readEvent(source *C.pullwire_event) Event {
 	event := Event{
-		Kind:            EventKind(source.kind),
-		PeerName:        C.GoString(source.peer_name),
-		ReceiverName:    C.GoString(source.receiver_name),
-		Priority:        Priority(source.priority),
-		Ranges:          readSlice(source.ranges, source.range_count, readStreamRange),
-		SettledTags:     readSlice(source.settled_tags, source.settled_tags_count, readSettledTags),
-		ChangedOutcomes: readSlice(source.changed_outcomes, source.changed_outcome_count, readChangedOutcome),
+		Kind:         EventKind(source.kind),
+		PeerName:     C.GoString(source.peer_name),
+		ReceiverName: C.GoString(source.receiver_name),
+		Priority:     Priority(source.priority),
+		Ranges:       readSlice(source.ranges, source.range_count, readStreamRange),
+		SettledTags:  readSlice(source.settled_tags, source.settled_tags_count, readSettledTags),
 	}
 	if source.error_code != C.PULLWIRE_OK {
 		event.Err = &Error{Code(source.error_code), C.GoString(source.error_message)}
@@ -121,18 +96,5 @@ func readSettledTags(source C.pullwire_settled_tags) SettledTags {
 		ThroughTag:    uint64(source.through_tag),
 		HasThroughTag: bool(source.has_through_tag),
 		LaterTags:     readTags(source.later_tags, source.later_tag_count),
-	}
-}
-
-func readChangedOutcome(source C.pullwire_changed_outcome) ChangedOutcome {
-	return ChangedOutcome{
-		ID:              readMessageID(source.id),
-		Tag:             uint64(source.tag),
-		PreviousOutcome: readOutcome(source.previous_outcome),
-		Outcome:         readOutcome(source.outcome),
-		RejectionCode:   uint32(source.rejection_code),
-		RejectionReason: C.GoStringN(source.rejection_reason, C.int(source.rejection_reason_size)),
-		Reply:           readBytes(unsafe.Pointer(source.reply), source.reply_size),
-		ReplyDropped:    bool(source.reply_dropped),
 	}
 }

@@ -87,12 +87,6 @@ pullwire_status bridge_open_store(bridge_driver source, pullwire_receipt_store**
   return pullwire_copy_error(pullwire_postgres_open_driver_receipt_store(&driver, store), error);
 }
 
-pullwire_status bridge_promote_store(bridge_driver source, pullwire_promotion_mode mode,
-                                     pullwire_error* error) {
-  const pullwire_sql_driver driver = make_driver(source);
-  return pullwire_copy_error(pullwire_postgres_promote_driver_store(&driver, mode), error);
-}
-
 pullwire_status bridge_open_consumer(bridge_driver source, pullwire_consumer_options options,
                                      uintptr_t target, pullwire_consumer** consumer,
                                      pullwire_error* error) {

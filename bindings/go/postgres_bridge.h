@@ -21,8 +21,6 @@ typedef struct bridge_driver {
 
 pullwire_status bridge_open_store(bridge_driver source, pullwire_receipt_store** store,
                                   pullwire_error* error);
-pullwire_status bridge_promote_store(bridge_driver source, pullwire_promotion_mode mode,
-                                     pullwire_error* error);
 /* Adds the callbacks to `options`. */
 pullwire_status bridge_open_consumer(bridge_driver source, pullwire_consumer_options options,
                                      uintptr_t target, pullwire_consumer** consumer,

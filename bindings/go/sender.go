@@ -40,9 +40,6 @@ type SenderOptions struct {
 	OutboxName string
 	// OutboxMaxSize bounds the messages in the directory. The default is 128 GiB.
 	OutboxMaxSize int64
-	// OutboxRetention is how long the directory keeps a finished message for a replay. It is 0 by
-	// default, because payloads are not encrypted on the disk. See docs/replay.md.
-	OutboxRetention time.Duration
 	// Uplinks default to the interfaces with a default route.
 	Uplinks []Uplink
 	// MaxMessageSize defaults to 4 MiB.
@@ -130,7 +127,6 @@ func (a *arena) copySenderOptions(options *SenderOptions, callbacks *endpointCal
 		outbox_in_memory: C.bool(options.OutboxInMemory),
 		outbox_name:      a.copyString(options.OutboxName),
 		outbox_max_size:  a.checkSize("OutboxMaxSize", options.OutboxMaxSize),
-		outbox_retention: C.int64_t(options.OutboxRetention),
 		max_message_size: a.checkSize("MaxMessageSize", options.MaxMessageSize),
 		compression:      C.uint64_t(options.Compression),
 		arbitrary_tags:   C.bool(options.ArbitraryTags),

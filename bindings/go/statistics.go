@@ -75,37 +75,24 @@ type ConnectionStatistics struct {
 	DeliveredBytes       uint64
 	Reconnects           uint64
 	Paths                []PathStatistics
-	// A sender keeps these finished messages for a replay; see SenderOptions.OutboxRetention.
-	RetainedMessages uint64
-	RetainedBytes    uint64
-	// ReplayWindow is the age of an outcome up to which every message is retained.
-	ReplayWindow          time.Duration
-	ReplayPendingMessages uint64
-	// StoreGeneration is the latest promotion that the connection has seen, or 0.
-	StoreGeneration uint64
 }
 
 func readConnectionStatistics(source *C.pullwire_connection_statistics) ConnectionStatistics {
 	return ConnectionStatistics{
-		PeerName:              C.GoString(source.peer_name),
-		ReceiverName:          C.GoString(source.receiver_name),
-		Connected:             bool(source.connected),
-		Limiter:               Limiter(source.limiter),
-		OldestUnconfirmedAge:  time.Duration(source.oldest_unconfirmed_age),
-		OldestQueuedAge:       time.Duration(source.oldest_queued_age),
-		BufferedBytes:         uint64(source.buffered_bytes),
-		PendingMessages:       uint64(source.pending_messages),
-		PendingBytes:          uint64(source.pending_bytes),
-		DeliveredMessages:     uint64(source.delivered_messages),
-		RejectedMessages:      uint64(source.rejected_messages),
-		DeliveredBytes:        uint64(source.delivered_bytes),
-		Reconnects:            uint64(source.reconnects),
-		Paths:                 readSlice(source.paths, source.path_count, readPathStatistics),
-		RetainedMessages:      uint64(source.retained_messages),
-		RetainedBytes:         uint64(source.retained_bytes),
-		ReplayWindow:          time.Duration(source.replay_window),
-		ReplayPendingMessages: uint64(source.replay_pending_messages),
-		StoreGeneration:       uint64(source.store_generation),
+		PeerName:             C.GoString(source.peer_name),
+		ReceiverName:         C.GoString(source.receiver_name),
+		Connected:            bool(source.connected),
+		Limiter:              Limiter(source.limiter),
+		OldestUnconfirmedAge: time.Duration(source.oldest_unconfirmed_age),
+		OldestQueuedAge:      time.Duration(source.oldest_queued_age),
+		BufferedBytes:        uint64(source.buffered_bytes),
+		PendingMessages:      uint64(source.pending_messages),
+		PendingBytes:         uint64(source.pending_bytes),
+		DeliveredMessages:    uint64(source.delivered_messages),
+		RejectedMessages:     uint64(source.rejected_messages),
+		DeliveredBytes:       uint64(source.delivered_bytes),
+		Reconnects:           uint64(source.reconnects),
+		Paths:                readSlice(source.paths, source.path_count, readPathStatistics),
 	}
 }
 
@@ -115,9 +102,6 @@ type HealthStatistics struct {
 	StorageFailing        bool
 	StorageFaults         uint64
 	FailingDeliveries     uint64
-	UnpromotedAttaches    uint64
-	SupersededAttaches    uint64
-	ChangedOutcomes       uint64
 }
 
 func readHealthStatistics(source *C.pullwire_health_statistics) HealthStatistics {
@@ -126,9 +110,6 @@ func readHealthStatistics(source *C.pullwire_health_statistics) HealthStatistics
 		StorageFailing:        bool(source.storage_failing),
 		StorageFaults:         uint64(source.storage_faults),
 		FailingDeliveries:     uint64(source.failing_deliveries),
-		UnpromotedAttaches:    uint64(source.unpromoted_attaches),
-		SupersededAttaches:    uint64(source.superseded_attaches),
-		ChangedOutcomes:       uint64(source.changed_outcomes),
 	}
 }
 

@@ -150,19 +150,6 @@ type GatewayStatus struct {
 	// These two are zero if there is none.
 	OldestAcceptanceTime  time.Time
 	CertificateExpiryTime time.Time
-	// These five are the sums or the minima of the outbox's [ConnectionStatistics].
-	RetainedMessages      uint64
-	RetainedBytes         uint64
-	ReplayWindow          time.Duration
-	ReplayPendingMessages uint64
-	StoreGeneration       uint64
-	// PromotionPending means that the outbox has not seen the store's latest promotion.
-	PromotionPending bool
-}
-
-// IsReplayComplete returns whether the outbox has seen the latest promotion and finished its replay.
-func (status GatewayStatus) IsReplayComplete() bool {
-	return !status.PromotionPending && status.ReplayPendingMessages == 0
 }
 
 // ListGateways returns every outbox that has reported, descending by Lag.
@@ -190,12 +177,6 @@ func readGatewayStatus(source *C.pullwire_gateway_status) GatewayStatus {
 		LastContactTime:       readTime(source.last_contact_time),
 		OldestAcceptanceTime:  readTime(source.oldest_acceptance_time),
 		CertificateExpiryTime: readTime(source.certificate_expiry_time),
-		RetainedMessages:      uint64(source.retained_messages),
-		RetainedBytes:         uint64(source.retained_bytes),
-		ReplayWindow:          time.Duration(source.replay_window),
-		ReplayPendingMessages: uint64(source.replay_pending_messages),
-		StoreGeneration:       uint64(source.store_generation),
-		PromotionPending:      bool(source.promotion_pending),
 	}
 }
 

@@ -1,8 +1,6 @@
 // Sends batches 1 to BATCH_COUNT to the group "ledger", and prints "BATCH_NUMBER OUTCOME" for each.
 // It knows only seeds, and gets the other members from the group. After a crash, run it again with
-// the same arguments: it continues where it stopped. With RETENTION_SECONDS in its environment, it
-// can replay its batches after a failover of the database.
-#include <cstdlib>
+// the same arguments: it continues where it stopped.
 #include <pullwire/pullwire.hpp>
 
 #include "gateway.hpp"
@@ -60,17 +58,9 @@ pullwire::Status run_gateway(std::span<char*> arguments) {
   if (!credentials) {
     return credentials.error();
   }
-  pullwire::Outbox outbox = pullwire::Outbox::in_directory(arguments[4]);
-  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has started.
-  if (const char* seconds = std::getenv("RETENTION_SECONDS")) {
-    outbox.retention = parse_count(seconds) * 1s;
-    if (outbox.retention <= 0s) {
-      return pullwire::Error{pullwire::ErrorCode::invalid_argument,
-                             "RETENTION_SECONDS is not a positive integer"};
-    }
-  }
-  auto sender =
-      pullwire::Sender::open({.credentials = *credentials, .outbox = outbox, .log = print_log});
+  auto sender = pullwire::Sender::open({.credentials = *credentials,
+                                        .outbox = pullwire::Outbox::in_directory(arguments[4]),
+                                        .log = print_log});
   if (!sender) {
     return sender.error();
   }

@@ -67,19 +67,6 @@ struct GatewayStatus {
   std::string version;
   /// The first expiry in the sender's certificate chain.
   std::optional<SystemTime> certificate_expiry_time;
-  /// These three are the sums of the connections' statistics.
-  std::uint64_t retained_messages = 0;
-  std::uint64_t retained_bytes = 0;
-  std::uint64_t replay_pending_messages = 0;
-  /// The shortest `ConnectionStatistics::replay_window`, at `last_contact_time`.
-  Duration replay_window{};
-  /// The lowest `ConnectionStatistics::store_generation`.
-  std::uint64_t store_generation = 0;
-  /// Whether the store has a later generation. The outbox may then have messages to replay that
-  /// `replay_pending_messages` does not count yet.
-  bool promotion_pending = false;
-
-  bool is_replay_complete() const { return !promotion_pending && replay_pending_messages == 0; }
 };
 
 /// Returns every outbox that has reported to a receiver of `store`, descending by `lag`.

@@ -26,11 +26,6 @@ struct Outbox {
   /// Bound on the messages in a directory, of all connections together; each counts as at least
   /// 256 bytes. Beyond it, or on a full disk, sends wait. At least `max_message_size`.
   std::uint64_t max_size = 128 * 1024_MiB;
-  /// How long a directory keeps a message after its outcome, so that it can be sent again after a
-  /// failover to a replica that lacks its receipt. Retained messages take up to a quarter of
-  /// `max_size`, and never delay a send. It is 0 because payloads are not encrypted on the disk and
-  /// are written once more. Use one hour with an asynchronous replica. See docs/replay.md.
-  Duration retention{};
 };
 
 /// A message in a directory outbox, or its unacknowledged outcome.

@@ -19,7 +19,6 @@
 #include "pullwire/c/audit.h"
 #include "pullwire/c/common.h"
 #include "pullwire/c/fleet.h"
-#include "pullwire/c/promotion.h"
 #include "pullwire/c/receipts.h"
 #include "pullwire/c/receiver.h"
 #include "pullwire/c/sender.h"

@@ -3,6 +3,5 @@
 
 #include "pullwire/fleet.hpp"
 #include "pullwire/group.hpp"
-#include "pullwire/promotion.hpp"
 #include "pullwire/receiver.hpp"
 #include "pullwire/sender.hpp"

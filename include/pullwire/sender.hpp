@@ -38,8 +38,8 @@ struct SenderOptions {
   std::uint64_t max_message_size = 4_MiB;
   LogCallback log;
   KeyLogCallback key_log;
-  /// With true, the reports `receipts_lost`, `outbox_behind` and `outcome_changed` come again after
-  /// each restart until `acknowledge_reports`. With false, the next `poll_events` does that.
+  /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
+  /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
   bool explicit_acknowledgement = false;
   /// After EventKind::outbox_behind, a message is flagged as a possible repeat if its tag is at
   /// most the highest that had taken effect. Set it to false if tags are hashes or start again.
@@ -261,8 +261,7 @@ class PULLWIRE_API Sender {
   std::vector<Completion> poll_completions(Duration timeout);
   /// Returns the available events without waiting.
   std::vector<Event> poll_events();
-  /// Acknowledges the `receipts_lost`, `outbox_behind` and `outcome_changed` events that
-  /// `poll_events` has returned.
+  /// Acknowledges the `receipts_lost` and `outbox_behind` events that `poll_events` has returned.
   void acknowledge_reports();
   /// Returns a descriptor that is readable while completions or events are available.
   /// The sender owns it; do not read or close it.

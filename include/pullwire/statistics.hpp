@@ -68,15 +68,6 @@ struct ConnectionStatistics {
   std::string receiver_name;
   /// Receiver: the `MessageId::stream_id` of the sender's new messages.
   StreamId stream_id;
-  /// Sender: the finished messages that the outbox keeps for a replay; see Outbox::retention.
-  std::uint64_t retained_messages = 0;
-  std::uint64_t retained_bytes = 0;
-  /// Sender: each message whose outcome is younger than this is retained. At most `retention`.
-  Duration replay_window{};
-  /// Sender: the messages that a replay has yet to finish. They count as pending too.
-  std::uint64_t replay_pending_messages = 0;
-  /// The latest promotion of the receipt store that the connection has seen, or 0.
-  std::uint64_t store_generation = 0;
 };
 
 /// Link credit in wire bytes:
@@ -101,12 +92,6 @@ struct HealthStatistics {
   std::uint64_t storage_faults = 0;
   /// Counts EventKind::delivery_failing.
   std::uint64_t failing_deliveries = 0;
-  /// Counts EventKind::promotion_required.
-  std::uint64_t unpromoted_attaches = 0;
-  /// Counts EventKind::store_superseded.
-  std::uint64_t superseded_attaches = 0;
-  /// Counts the messages in EventKind::outcome_changed.
-  std::uint64_t changed_outcomes = 0;
 };
 
 struct SenderStatistics {

@@ -141,18 +141,6 @@ enum class EventKind : std::uint8_t {
   ingress_rule_missing,
   /// Sender: replaces `connected` when a Group's connection is served by another member.
   failed_over,
-  /// The receiver has a receipt store from before a promotion that the sender has seen, and the
-  /// sender does not use it. `error` has both generations. Comes again with each refused attach.
-  store_superseded,
-  /// The receipt store is a replica or a copy, or lacks the confirmed `ranges`. The connection
-  /// waits for `pullwire store promote`. `error` has the cause. Comes with each refused attach.
-  promotion_required,
-  /// Sender: after a promotion, the finished messages in `ranges` are sent again under their ids.
-  /// They get no second completion.
-  replay_started,
-  /// A replay has given `changed_outcomes` another outcome or reply than they had. A receiver
-  /// raises it when it rejects a replayed message.
-  outcome_changed,
 };
 
 PULLWIRE_API std::string_view to_string(EventKind kind);
@@ -161,7 +149,6 @@ PULLWIRE_API std::string_view to_string(EventKind kind);
 struct StreamRange {
   StreamId stream_id;
   SequenceRange sequences;
-  bool operator==(const StreamRange&) const = default;
 };
 
 /// The tags most recently settled in one stream.
@@ -171,21 +158,6 @@ struct SettledTags {
   std::optional<std::uint64_t> through_tag;
   /// Tags of messages settled after the first unsettled one, in send order.
   std::vector<std::uint64_t> later_tags;
-};
-
-/// The result of a replayed message, which replaces that of its completion.
-struct ChangedOutcome {
-  MessageId id;
-  std::uint64_t tag = 0;
-  Outcome previous_outcome = Outcome::delivered;
-  /// Equals `previous_outcome` if only the reply has changed.
-  Outcome outcome = Outcome::unknown;
-  std::uint32_t rejection_code = 0;
-  std::string rejection_reason;
-  std::string reply;
-  /// See Completion::reply_dropped.
-  bool reply_dropped = false;
-  bool operator==(const ChangedOutcome&) const = default;
 };
 
 struct Event {
@@ -202,7 +174,6 @@ struct Event {
   /// The class of the messages that the event concerns. Each class has its own `writable`, and its
   /// own rollback reports, whose `settled_tags` say nothing about the other class.
   Priority priority = Priority::normal;
-  std::vector<ChangedOutcome> changed_outcomes;
 };
 
 }  // namespace pullwire

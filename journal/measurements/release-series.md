@@ -1,4 +1,6 @@
-# The series of release 0.3.0
+# The series after release 0.3.0
+
+These builds belong to [work that was kept only in part](../refused-work.md).
 
 All runs had 32 cores, real sockets and state on a tmpfs. Times are in ms. The runs of `peak` and `peak-ledger` lasted 14 s unless noted. The host's steal time varied between
 none and several hundred CPU seconds a run, and caused most of the invalid runs.
@@ -29,23 +31,9 @@ none and several hundred CPU seconds a run, and caused most of the invalid runs.
 
 An earlier series of 20 s against `1bf7829` had one valid run each: a p99 of 89.2 for the baseline and 67.7 for that commit. The invalid ones had 18,023 and 13,799, against 251 and 112.
 
-## Retention and a site's loss
-
-At `bfb8f05`, after the guest's memory had been touched once:
-
-| Run | Result |
-| --- | --- |
-| `peak-ledger`, p99 without and with `retention_s=3600`; all valid | 72.3 and 76.4; 71.3 and 73.1; 70.1 and 74.1 |
-| `site-loss`: seconds from the promotion until the p99 is normal; the worst second | 7 and 5,628 (valid); 9 and 7,647 (invalid); 17 and 7,109 (invalid). No violation. |
-
-Retention adds 1.8 to 4.1 ms, so it misses its limit of 3 ms in two pairs of three. It costs the gateways 15 to 23 µs for each message, and their CPUs are the busiest of the run. That is the likely cause, and it was not traced.
-
-Two earlier series had only one valid run among 18. In one of them, a run with retention and almost no steal had a p99 of 1,468, perhaps because its 14 GB of files were the guest's first use of that memory.
-One run of `site-loss` with 612 s of steal fell behind before the failover and never drained. It had 29,653 violations, whose kinds were not printed. `run_once.py` now prints them.
-
 ## Other scenarios
 
-These are of `3d0d3c5`, which precedes the replay. None had a violation.
+These are of `3d0d3c5`. None had a violation.
 
 | Run | Three runs |
 | --- | --- |
@@ -59,7 +47,6 @@ These are of `3d0d3c5`, which precedes the replay. None had a violation.
 | Check | Result |
 | --- | --- |
 | Revert seeds | 10,000 from 1000900000000 pass. |
-| Replay seeds | [10 of 20,000 fail](../replay-simulation.md#the-second-20000-fresh-seeds). |
 | Ordinary seeds | 3 of 100,000 from 970000000 fail. In 970044996 a message has no outcome 60 s after healing, and in 970074934 a lane does not move; neither was traced. In seed 970007485, a closing sender hears a true `not_delivered` for a released and cancelled message, and the oracle applies its rule for a close. |
 | External regression scripts | 234 hold, and the other 20 are [listed](../regression-scripts.md). |
-| Real processes | 12 rounds of the main deployment under faults and 24 with asynchronous replicas hold, and so does an upgrade from 0.2.0 with 30,000 rows. |
+| Real processes | 12 rounds of the main deployment under faults hold, and so does an upgrade from 0.2.0 with 30,000 rows. |

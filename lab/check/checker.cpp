@@ -61,7 +61,6 @@ class Checker {
     }
     if (scenario_.load.ordered) {
       check_order(merged.receives);
-      check_commit_order(merged.receives);
     }
     check_held_bytes();
   }
@@ -224,21 +223,6 @@ class Checker {
     }
   }
 
-  /// Counts each row that the last primary got before an earlier message of its connection. A key
-  /// never changes its connection, so this order includes that of each key.
-  void check_commit_order(const std::vector<ReceiveRecord>& receives) {
-    std::uint32_t max_rank = 0;
-    for (std::size_t position = 0; position < receives.size(); ++position) {
-      const MessageRow& row = run_.messages[position];
-      const std::uint32_t rank = row.applied_count > 0 ? receives[position].commit_rank : 0;
-      max_rank = row.key.index == 0 ? 0 : max_rank;
-      if (rank != 0 && rank < max_rank) {
-        add_violation(ViolationKind::applied_out_of_order, row);
-      }
-      max_rank = std::max(max_rank, rank);
-    }
-  }
-
   /// A message that was handed over once is in one process's memory until it is taken. The sum of
   /// these is a lower bound on unconsumed data that does not depend on the transport's counter.
   void check_held_bytes() {
@@ -310,9 +294,9 @@ class Checker {
 
 std::string_view to_string(ViolationKind kind) {
   constexpr std::array<std::string_view, kViolationKindCount> kNames = {
-      "confirmed_before_taken", "outcome_mismatch",    "unflagged_repeat",      "applied_twice",
-      "out_of_order",           "bad_payload",         "memory_bound_exceeded", "no_outcome",
-      "lost_after_delivery",    "applied_out_of_order"};
+      "confirmed_before_taken", "outcome_mismatch", "unflagged_repeat",
+      "applied_twice",          "out_of_order",     "bad_payload",
+      "memory_bound_exceeded",  "no_outcome",       "lost_after_delivery"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

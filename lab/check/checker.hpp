@@ -25,9 +25,8 @@ enum class ViolationKind : std::uint8_t {
   memory_bound_exceeded,
   no_outcome,
   lost_after_delivery,
-  applied_out_of_order,
 };
-inline constexpr std::size_t kViolationKindCount = 10;
+inline constexpr std::size_t kViolationKindCount = 9;
 
 std::string_view to_string(ViolationKind kind);
 /// Returns an empty string for `none`.

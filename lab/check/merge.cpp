@@ -106,9 +106,7 @@ void merge_ledger_counts(MergedMessages& merged, const MessageIndex& index,
       continue;
     }
     if (index.contains(count.key)) {
-      ReceiveRecord& receive = merged.receives[index.get_position(count.key)];
-      receive.applied_count = count.row_count;
-      receive.commit_rank = count.commit_rank;
+      merged.receives[index.get_position(count.key)].applied_count = count.row_count;
     } else {
       merged.unoffered_keys.push_back(count.key);
     }

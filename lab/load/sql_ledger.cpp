@@ -9,27 +9,17 @@
 namespace pullwire::lab {
 namespace {
 
-using CountRow = std::array<std::uint32_t, 5>;
-using RowCallback = std::function<void(const CountRow&)>;
+constexpr const char* kCountRows =
+    "SELECT gateway, aggregator, message_index, COUNT(*) FROM ledger GROUP BY 1, 2, 3";
 
-/// The sequence costs time, and only a replay can put a row behind later ones.
-bool has_commit_ranks(const AggregatorSpec& spec) {
-  return spec.replica == ReplicaKind::asynchronous;
-}
+using RowCallback = std::function<void(const std::array<std::uint32_t, 4>&)>;
 
-std::string make_count_query(const AggregatorSpec& spec) {
-  return fmt::format(
-      "SELECT gateway, aggregator, message_index, COUNT(*), {} FROM ledger GROUP BY 1, 2, 3",
-      has_commit_ranks(spec) ? "MIN(commit_rank)" : "0");
-}
-
-Status count_postgres_rows(const std::string& connection_string, const std::string& query,
-                           const RowCallback& callback) {
+Status count_postgres_rows(const std::string& connection_string, const RowCallback& callback) {
   const std::array<const char*, 3> keywords{"dbname", "target_session_attrs"};
   const std::array<const char*, 3> values{connection_string.c_str(), "read-write"};
   const std::shared_ptr<PGconn> connection(PQconnectdbParams(keywords.data(), values.data(), 1),
                                            PQfinish);
-  const std::shared_ptr<PGresult> rows(PQexec(connection.get(), query.c_str()), PQclear);
+  const std::shared_ptr<PGresult> rows(PQexec(connection.get(), kCountRows), PQclear);
   if (PQresultStatus(rows.get()) != PGRES_TUPLES_OK) {
     return Error{ErrorCode::storage, PQerrorMessage(connection.get())};
   }
@@ -37,24 +27,23 @@ Status count_postgres_rows(const std::string& connection_string, const std::stri
     const auto get_value = [&](int column) {
       return static_cast<std::uint32_t>(std::stoul(PQgetvalue(rows.get(), row, column)));
     };
-    callback({get_value(0), get_value(1), get_value(2), get_value(3), get_value(4)});
+    callback({get_value(0), get_value(1), get_value(2), get_value(3)});
   }
   return {};
 }
 
-Status count_sqlite_rows(const std::string& path, const std::string& query,
-                         const RowCallback& callback) {
+Status count_sqlite_rows(const std::string& path, const RowCallback& callback) {
   sqlite3* handle = nullptr;
   sqlite3_open_v2(path.c_str(), &handle, SQLITE_OPEN_READWRITE, nullptr);
   const std::shared_ptr<sqlite3> database(handle, sqlite3_close);
   sqlite3_busy_timeout(handle, 10'000);
   sqlite3_stmt* rows = nullptr;
-  sqlite3_prepare_v2(handle, query.c_str(), -1, &rows, nullptr);
+  sqlite3_prepare_v2(handle, kCountRows, -1, &rows, nullptr);
   while (sqlite3_step(rows) == SQLITE_ROW) {
     const auto get_value = [&](int column) {
       return static_cast<std::uint32_t>(sqlite3_column_int64(rows, column));
     };
-    callback({get_value(0), get_value(1), get_value(2), get_value(3), get_value(4)});
+    callback({get_value(0), get_value(1), get_value(2), get_value(3)});
   }
   if (rows == nullptr || sqlite3_finalize(rows) != SQLITE_OK) {
     return Error{ErrorCode::storage, fmt::format("{}: {}", path, sqlite3_errmsg(handle))};
@@ -78,13 +67,6 @@ Status write_ledger_counts(const std::filesystem::path& path, std::span<const Le
 
 }  // namespace
 
-std::string make_ledger_schema(const AggregatorSpec& spec) {
-  return fmt::format(
-      "CREATE TABLE IF NOT EXISTS ledger (gateway BIGINT, aggregator BIGINT, message_index BIGINT, "
-      "size BIGINT, digest BIGINT{})",
-      has_commit_ranks(spec) ? ", commit_rank BIGSERIAL" : "");
-}
-
 std::filesystem::path get_sqlite_path(const RunContext& context, std::uint32_t aggregator) {
   return get_aggregator_state_directory(context.get_launch().state_directory,
                                         context.get_scenario().aggregators.group ? 0 : aggregator) /
@@ -96,19 +78,17 @@ Status record_ledger_rows(const RunContext& context, std::uint32_t aggregator) {
   const std::uint32_t ledger = spec.group ? 0 : aggregator;
   const std::int64_t read_ns = context.get_time().count();
   std::vector<LedgerCount> counts{{.ledger = ledger, .read_ns = read_ns}};
-  const RowCallback record_row = [&](const CountRow& row) {
+  const RowCallback record_row = [&](const std::array<std::uint32_t, 4>& row) {
     const MessageKey key{row[0], row[1], row[2]};
     // Aggregators that are no group may still share a PostgreSQL table.
     if (spec.group || context.get_scenario().get_flow_connection(key.aggregator) == aggregator ||
         key.aggregator >= context.get_scenario().count_flows()) {
-      counts.push_back({ledger, key, read_ns, static_cast<std::uint16_t>(row[3]), row[4]});
+      counts.push_back({ledger, key, read_ns, static_cast<std::uint16_t>(row[3])});
     }
   };
-  const std::string query = make_count_query(spec);
-  const Status status =
-      spec.store == StoreKind::postgres
-          ? count_postgres_rows(context.get_launch().database, query, record_row)
-          : count_sqlite_rows(get_sqlite_path(context, aggregator), query, record_row);
+  const Status status = spec.store == StoreKind::postgres
+                            ? count_postgres_rows(context.get_launch().database, record_row)
+                            : count_sqlite_rows(get_sqlite_path(context, aggregator), record_row);
   const std::string name = fmt::format("rows-{}-{}", aggregator, read_ns);
   return status ? write_ledger_counts(context.get_record_path(name), counts) : status;
 }

@@ -5,9 +5,10 @@
 
 namespace pullwire::lab {
 
-/// Returns the statement that creates the table. It has no key, so that it shows a message that was
-/// applied twice. With an asynchronous replica, a sequence also numbers its rows.
-std::string make_ledger_schema(const AggregatorSpec& spec);
+/// The table has no key, so that it shows a message that was applied twice.
+inline constexpr const char* kCreateLedger =
+    "CREATE TABLE IF NOT EXISTS ledger (gateway BIGINT, aggregator BIGINT, message_index BIGINT, "
+    "size BIGINT, digest BIGINT)";
 inline constexpr const char* kInsertLedgerRow = "INSERT INTO ledger VALUES ($1, $2, $3, $4, $5)";
 
 /// Returns the database file of `aggregator` for `store = "sqlite"`.

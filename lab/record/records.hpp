@@ -71,8 +71,6 @@ struct ReceiveRecord {
   RecordedOutcome decision = RecordedOutcome::none;
   bool unflagged_repeat = false;
   bool bad_payload = false;
-  /// As `LedgerCount::commit_rank`.
-  std::uint32_t commit_rank = 0;
 
   std::uint32_t get_handed_count() const { return unflagged_count + redelivered_count; }
   /// `rank` is a running count of the caller's hand-overs.
@@ -95,8 +93,6 @@ struct LedgerCount {
   MessageKey key;
   std::int64_t read_ns = 0;  ///< When the read began.
   std::uint16_t row_count = 0;
-  /// Rises in the order in which the ledger got the rows of a connection; 0 if it is not recorded.
-  std::uint32_t commit_rank = 0;
 };
 
 /// Measurements of one aggregator during one interval. Each writer fills in only what it knows;

@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "lab/load/sql_ledger.hpp"
-#include "lab/load/store_promotion.hpp"
 #include "lab/run/process_events.hpp"
 #include "runtime/os/cpu_affinity.hpp"
 
@@ -108,8 +107,8 @@ Status Orchestrator::start_processes() {
   if (scenario_.aggregators.store == StoreKind::postgres) {
     ProcessEnvironment database{.cpus = gateways.cpus, .log_descriptor = log_descriptor_};
     database.cpus.insert(database.cpus.end(), aggregators.cpus.begin(), aggregators.cpus.end());
-    database_ =
-        std::make_unique<PostgresCluster>(scenario_, database, options_.launch.run_directory);
+    database_ = std::make_unique<PostgresCluster>(scenario_.aggregators, database,
+                                                  options_.launch.run_directory);
     if (Status status = database_->start_servers(options_.output_directory); !status) {
       return status;
     }
@@ -122,11 +121,6 @@ Status Orchestrator::start_processes() {
   if (Status status = start_nodes(
           nodes_.aggregators,
           [&] { return std::cmp_equal(control_.count_ready_aggregators(), running_count); });
-      !status) {
-    return status;
-  }
-  // The promotion at installation makes a replica refuse to work until it is promoted too.
-  if (Status status = database_ && scenario_.retention > 0s ? database_->promote_store() : Status();
       !status) {
     return status;
   }
@@ -226,22 +220,9 @@ Status Orchestrator::watch_load(Instant origin, DatabaseEvents& database_events)
     const bool is_drained = control_.count_finished_gateways() == scenario_.gateways.size() &&
                             database_events.is_finished();
     if (time >= scenario_.duration + (is_drained ? 0s : scenario_.drain_timeout)) {
-      return is_drained && scenario_.has_replay() ? watch_replays() : Status();
+      return {};
     }
   }
-}
-
-Status Orchestrator::watch_replays() {
-  Result<ChildProcess> process = ChildProcess::start_function(
-      {.log_descriptor = log_descriptor_}, [this] { return wait_for_replays(options_.launch); });
-  if (!process) {
-    return process.error();
-  }
-  Status status;
-  while (status && process->is_running()) {
-    status = sleep_interruptibly();
-  }
-  return status ? process->wait_for_exit(kNever) : status;
 }
 
 void Orchestrator::print_progress(Duration time) const {

@@ -27,8 +27,6 @@ class Orchestrator {
   Status start_nodes(std::vector<Node>& nodes, const std::function<bool()>& are_ready);
   Status start_competing_flows(Instant origin);
   Status watch_load(Instant origin, DatabaseEvents& database_events);
-  /// Waits until the gateways have replayed what the promoted replica lacked.
-  Status watch_replays();
   void print_progress(Duration time) const;
   void record_failure(const Status& status);
 

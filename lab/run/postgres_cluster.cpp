@@ -3,7 +3,6 @@
 #include <csignal>
 #include <thread>
 
-#include "lab/load/store_promotion.hpp"
 #include "lab/run/wal_relay.hpp"
 
 namespace pullwire::lab {
@@ -31,11 +30,10 @@ Result<bool> check_condition(PostgresServer& server, const std::string& conditio
 
 }  // namespace
 
-PostgresCluster::PostgresCluster(const Scenario& scenario, ProcessEnvironment environment,
+PostgresCluster::PostgresCluster(const AggregatorSpec& spec, ProcessEnvironment environment,
                                  std::filesystem::path socket_directory)
-    : replica_kind_(scenario.aggregators.replica),
-      replica_lag_(scenario.aggregators.replica_lag),
-      has_replay_(scenario.has_replay()),
+    : replica_kind_(spec.replica),
+      replica_lag_(spec.replica_lag),
       environment_(std::move(environment)),
       socket_directory_(std::move(socket_directory)),
       primary_(std::make_unique<PostgresServer>(environment_, socket_directory_, kPrimaryPort)) {}
@@ -100,7 +98,6 @@ Status PostgresCluster::end_fault(EventKind kind) {
     return primary_->start_process();
   }
   former_primary_ = std::exchange(primary_, std::move(replica_));
-  is_promotion_due_ = has_replay_;
   const Result<std::string> value = primary_->query_value("SELECT pg_promote(wait => false)");
   return value ? Status() : value.error();
 }
@@ -112,35 +109,11 @@ std::string PostgresCluster::get_writable_condition() const {
 }
 
 Result<bool> PostgresCluster::check_writable() {
-  Result<bool> is_writable = check_condition(*primary_, get_writable_condition());
-  return is_writable && *is_writable && is_promotion_due_ ? advance_promotion() : is_writable;
-}
-
-Result<bool> PostgresCluster::advance_promotion() {
-  if (!promotion_) {
-    Result<ChildProcess> process = ChildProcess::start_function(
-        environment_, [this] { return promote_with_replay(get_connection_string()); });
-    if (!process) {
-      return process.error();
-    }
-    promotion_ = *std::move(process);
-  }
-  if (promotion_->is_running()) {
-    return false;
-  }
-  is_promotion_due_ = false;
-  const Status exit = std::exchange(promotion_, {})->wait_for_exit(kNever);
-  return exit ? Result(true)
-              : Error{exit.error().code, "the promotion of the store " + exit.error().message};
-}
-
-Status PostgresCluster::promote_store() {
-  is_promotion_due_ = true;
-  return wait_until_writable();
+  return check_condition(*primary_, get_writable_condition());
 }
 
 Status PostgresCluster::wait_until_writable() {
-  return wait_until(std::bind_front(&PostgresCluster::check_writable, this), "a writable primary");
+  return wait_for_condition(*primary_, get_writable_condition());
 }
 
 Status PostgresCluster::wait_for_replica() {
@@ -155,21 +128,16 @@ Status PostgresCluster::wait_for_replica() {
 
 Status PostgresCluster::wait_for_condition(PostgresServer& server,
                                            const std::string& condition) const {
-  return wait_until([&] { return check_condition(server, condition); }, "SELECT " + condition);
-}
-
-Status PostgresCluster::wait_until(const std::function<Result<bool>()>& check,
-                                   const std::string& description) const {
   const Duration timeout = kWaitTimeout + replica_lag_;
   for (const Instant deadline = read_clock() + timeout; read_clock() < deadline;) {
-    const Result<bool> is_true = check();
+    const Result<bool> is_true = check_condition(server, condition);
     if (!is_true || *is_true) {
       return is_true ? Status() : is_true.error();
     }
     std::this_thread::sleep_for(kWaitInterval);
   }
-  return Error{ErrorCode::timeout,
-               fmt::format("postgres: waited {:g} s for {}", to_seconds(timeout), description)};
+  return Error{ErrorCode::timeout, fmt::format("postgres: SELECT {} was not true within {:g} s",
+                                               condition, to_seconds(timeout))};
 }
 
 }  // namespace pullwire::lab

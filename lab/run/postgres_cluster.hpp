@@ -10,8 +10,8 @@ namespace pullwire::lab {
 
 class PostgresCluster {
  public:
-  /// `scenario` is dilated.
-  PostgresCluster(const Scenario& scenario, ProcessEnvironment environment,
+  /// `spec` is dilated.
+  PostgresCluster(const AggregatorSpec& spec, ProcessEnvironment environment,
                   std::filesystem::path socket_directory);
 
   /// Creates the data directories in `data_parent`. Returns once the database is writable.
@@ -23,13 +23,10 @@ class PostgresCluster {
   Status begin_fault(EventKind kind);
   Status end_fault(EventKind kind);
 
-  /// Returns whether a commit can finish now. With a replay, that includes the store's promotion,
-  /// which this call starts. Fails if the primary has exited.
+  /// Returns whether a commit can finish now. Fails if the primary has exited.
   /// Do not call this or the next two between `begin_fault` and `end_fault`.
   Result<bool> check_writable();
   Status wait_until_writable();
-  /// Runs `pullwire store promote --replay` at the primary, and waits for its end.
-  Status promote_store();
   /// Waits until the replica, if there is one, has every commit made before the call.
   Status wait_for_replica();
 
@@ -37,15 +34,10 @@ class PostgresCluster {
   Status create_replica(const std::filesystem::path& data_parent);
   /// Waits until `condition`, a SQL expression, is true at `server`.
   Status wait_for_condition(PostgresServer& server, const std::string& condition) const;
-  Status wait_until(const std::function<Result<bool>()>& check,
-                    const std::string& description) const;
-  /// Starts the promotion of the store unless it runs, and returns whether it has finished.
-  Result<bool> advance_promotion();
   std::string get_writable_condition() const;
 
   ReplicaKind replica_kind_;
   Duration replica_lag_;
-  bool has_replay_;
   ProcessEnvironment environment_;
   std::filesystem::path socket_directory_;
   std::unique_ptr<PostgresServer> primary_;
@@ -54,9 +46,6 @@ class PostgresCluster {
   /// The primary before the promotion. Removing its files would delay the run's events.
   std::unique_ptr<PostgresServer> former_primary_;
   ChildProcess wal_relay_;
-  /// Whether the store has yet to be promoted, and the process that does it.
-  bool is_promotion_due_ = false;
-  std::optional<ChildProcess> promotion_;
 };
 
 }  // namespace pullwire::lab

@@ -65,12 +65,6 @@ bool Event::selects_aggregator(std::uint32_t aggregator) const {
   return std::binary_search(aggregators.begin(), aggregators.end(), aggregator);
 }
 
-bool Scenario::has_replay() const {
-  return retention > 0s && std::ranges::any_of(events, [this](const Event& event) {
-           return event.kind == EventKind::promote_replica && event.at < duration;
-         });
-}
-
 Scenario dilate_time(Scenario scenario, double factor) {
   const Dilation dilation(factor);
   const auto dilate_path = [&](auto& path) {
@@ -80,10 +74,10 @@ Scenario dilate_time(Scenario scenario, double factor) {
   AggregatorSpec& aggregators = scenario.aggregators;
   scenario.time_dilation *= factor;
   dilation.apply_to_all(scenario.duration, scenario.warmup, scenario.drain_timeout,
-                        scenario.stale_age, scenario.retention, scenario.load.messages_per_second,
-                        scenario.load.notice, aggregators.link_bits_per_second,
-                        aggregators.consume_per_second, aggregators.consume_delay,
-                        aggregators.consume_jitter, aggregators.replica_lag);
+                        scenario.stale_age, scenario.load.messages_per_second, scenario.load.notice,
+                        aggregators.link_bits_per_second, aggregators.consume_per_second,
+                        aggregators.consume_delay, aggregators.consume_jitter,
+                        aggregators.replica_lag);
   for (GatewaySpec& gateway : scenario.gateways) {
     for (PathSpec& path : gateway.paths) {
       dilate_path(path);

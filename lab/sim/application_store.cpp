@@ -1,6 +1,7 @@
 #include "lab/sim/application_store.hpp"
 
-#include "lab/sim/effect_rows.hpp"
+#include <fmt/core.h>
+
 #include "lab/sim/log_store.hpp"
 #include "store/receipts/store_requests.hpp"
 
@@ -25,6 +26,23 @@ std::vector<Receipt> extend_receipts(std::span<const Receipt> receipts) {
   return extended;
 }
 
+/// The effect is a row beside the receipts, so that a backup has both or neither.
+Status apply_message(ReceiptTransaction& transaction, const Receipt& receipt) {
+  // A move to a new stream keeps the sequence, the tag and the second half of the stream's id, so
+  // the second key finds a message that takes effect under two ids. That half has only 32 random
+  // bits, which collide between the senders of a large fleet.
+  const std::string stream_id = to_string(receipt.stream_id);
+  for (const std::string& key :
+       {fmt::format("effect {}:{}", stream_id, receipt.sequences.begin),
+        fmt::format("effect of tag {} of {} at {}:{}", receipt.tag.value_or(0), receipt.sender_name,
+                    stream_id.substr(stream_id.size() / 2), receipt.sequences.begin)}) {
+    if (!transaction.write_rows({{key, 1, "applied"}})) {
+      return Error{ErrorCode::invalid_argument, "the database already has the " + key};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 ApplicationStore::ApplicationStore(const SeededSource& random)
@@ -38,7 +56,7 @@ ApplicationStore::ApplicationStore(SeededSource random, std::shared_ptr<MemoryRe
 
 Result<std::unique_ptr<ReceiptTransaction>> ApplicationStore::begin_transaction(
     TransactionKind kind) {
-  if (random_.draw_chance(faults_.refusal) || needs_promotion_) {
+  if (random_.draw_chance(faults_.refusal)) {
     return make_store_error();
   }
   CommitFault fault = CommitFault::none;
@@ -95,7 +113,7 @@ Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt
     }
   }
   for (const Receipt& receipt : receipts) {
-    if (const Status applied = write_effect(**transaction, receipt, ++*effect_count_); !applied) {
+    if (const Status applied = apply_message(**transaction, receipt); !applied) {
       return applied.error();
     }
   }
@@ -112,27 +130,9 @@ Result<ClaimResult> ApplicationStore::commit_transaction(std::span<const Receipt
   return status ? Result(ClaimResult::granted) : status.error();
 }
 
-Status ApplicationStore::commit_effect(std::uint64_t tag) {
-  // A reverted sender gives one id to two messages, so the row's key has the tag instead.
-  const Receipt receipt{.sequences = {tag, tag + 1}, .tag = tag};
-  const auto transaction = begin_transaction(TransactionKind::write);
-  if (!transaction) {
-    return transaction.error();
-  }
-  return write_effect(**transaction, receipt, ++*effect_count_) ? (*transaction)->commit()
-                                                                : Status();
-}
-
 bool ApplicationStore::is_fenced(const ConnectionKey& key, const Ownership& ownership) const {
   const CheckOperation operation{key, ownership};
   return check_ownerships(*memory_, {&operation, 1})->front().is_fenced;
-}
-
-Status ApplicationStore::promote(PromotionMode mode, WallTime now) {
-  const bool needed_promotion = std::exchange(needs_promotion_, false);
-  const Result<StoreGeneration> generation = promote_store(*this, mode, now);
-  needs_promotion_ = needed_promotion && !generation;
-  return generation ? Status() : generation.error();
 }
 
 void ApplicationStore::promote_replica() {
@@ -140,17 +140,6 @@ void ApplicationStore::promote_replica() {
     restore_backup(std::move(replica_));
   }
   restart();
-}
-
-std::shared_ptr<ApplicationStore> ApplicationStore::clone_server(const SeededSource& random) const {
-  auto memory = std::make_shared<MemoryReceiptStore>(get_id(), true, true);
-  memory->restore_rows(take_backup());
-  memory->set_incarnation(incarnation_);
-  std::shared_ptr<ApplicationStore> clone(new ApplicationStore(random, std::move(memory)));
-  clone->copy_lineage(*this);
-  clone->needs_promotion_ = needs_promotion_;
-  clone->effect_count_ = effect_count_;
-  return clone;
 }
 
 void ApplicationStore::restore_backup(RowMap rows) {

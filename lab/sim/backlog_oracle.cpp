@@ -58,12 +58,9 @@ void BacklogOracle::compare_backlogs(const std::string& subject,
                                      const ConnectionStatistics& reported,
                                      const ConnectionStatistics& expected) {
   const Duration excess = reported.oldest_unconfirmed_age - expected.oldest_unconfirmed_age;
-  // A replayed message counts as pending, without bytes and with any age.
-  const bool is_age_wrong =
-      reported.replay_pending_messages == 0 &&
-      (excess > kAgeTolerance || excess < -kAgeTolerance - sum_suspended_time());
-  if (reported.pending_messages != expected.pending_messages + reported.replay_pending_messages ||
-      reported.pending_bytes != expected.pending_bytes || is_age_wrong) {
+  if (reported.pending_messages != expected.pending_messages ||
+      reported.pending_bytes != expected.pending_bytes || excess > kAgeTolerance ||
+      excess < -kAgeTolerance - sum_suspended_time()) {
     world_.get_environment().report_violation(fmt::format("{} reports a backlog of {}; expected {}",
                                                           subject, describe_backlog(reported),
                                                           describe_backlog(expected)));

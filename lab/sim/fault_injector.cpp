@@ -88,17 +88,14 @@ void FaultInjector::schedule_faults() {
   for (std::uint32_t count = random_.draw_choice({2U, 6U, 15U, 40U}); count > 0 && !kinds.empty();
        --count) {
     environment.schedule_at(random_.draw_duration({}, world_.get_config().scenario.duration),
-                            [this, kind = kinds[random_.draw_index(kinds.size())]] {
+                            [this, &environment, kind = kinds[random_.draw_index(kinds.size())]] {
                               draw_targets();
-                              inject_fault(kind);
+                              if ((this->*kind.inject)()) {
+                                environment.trace("fault {} (S{}, R{})", kind.name, sender_,
+                                                  receiver_);
+                                ++counts_[std::string("fault.") + kind.name];
+                              }
                             });
-  }
-}
-
-void FaultInjector::inject_fault(const FaultKind& kind) {
-  if ((this->*kind.inject)()) {
-    world_.get_environment().trace("fault {} (S{}, R{})", kind.name, sender_, receiver_);
-    ++counts_[std::string("fault.") + kind.name];
   }
 }
 
@@ -146,7 +143,6 @@ void FaultInjector::heal_world() {
   while (!undos_.empty()) {
     undos_.extract(undos_.begin()).mapped()();
   }
-  promote_if_due();
   leave_lasting_faults();
   leave_lasting_policy();
 }
@@ -232,27 +228,12 @@ void FaultInjector::pause_process(Process& process) {
 }
 
 void FaultInjector::fail_disk(lab::FakeDisk& disk) {
-  apply_disk_faults(disk, random_.draw_choice<lab::DiskFaults>(
-                              {{.capacity = disk.get_used_bytes() + random_.draw_index(2000)},
-                               {.short_write_probability = 0.5},
-                               {.sync_failure_probability = 0.5},
-                               {.short_write_probability = 0.1, .sync_failure_probability = 1}}));
-}
-
-void FaultInjector::apply_disk_faults(lab::FakeDisk& disk, const lab::DiskFaults& faults) {
-  disk.set_faults(faults);
-  ReplayOracle* replays = faults.capacity && &disk == &get_sender_host().get_disk()
-                              ? world_.get_replay_oracle()
-                              : nullptr;
-  if (replays != nullptr) {
-    replays->get_evictions().begin_full_disk(sender_);
-  }
-  schedule_undo([&disk, replays, index = sender_] {
-    disk.set_faults({});
-    if (replays != nullptr) {
-      replays->get_evictions().end_full_disk(index);
-    }
-  });
+  disk.set_faults(random_.draw_choice<lab::DiskFaults>(
+      {{.capacity = disk.get_used_bytes() + random_.draw_index(2000)},
+       {.short_write_probability = 0.5},
+       {.sync_failure_probability = 0.5},
+       {.short_write_probability = 0.1, .sync_failure_probability = 1}}));
+  schedule_undo([&disk] { disk.set_faults({}); });
 }
 
 void FaultInjector::cut_power(lab::FakeDisk& disk, Callback kill) {

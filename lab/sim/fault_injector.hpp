@@ -21,8 +21,6 @@ class FaultInjector {
   using ReplayFunction = std::function<FaultInjector&(Duration)>;
   /// Reverts gateway 0 up to three times, each time to its state in such a world.
   void schedule_reverts(SeededSource random, const ReplayFunction& replay_until);
-  /// Fails the database over to late replicas. It needs `WorldConfig::has_replays`.
-  void schedule_failovers();
   /// Undoes every fault. Afterwards one sender may stay paused or greedy or have messages that
   /// always fail, and one receiver of a standby pair may stay paused.
   void heal_world();
@@ -36,8 +34,6 @@ class FaultInjector {
     bool (FaultInjector::*inject)();
   };
   static std::vector<FaultKind> list_fault_kinds();
-  /// Injects `kind` at the current targets, and counts it if it applies.
-  void inject_fault(const FaultKind& kind);
   /// Returns whether the path of gateway 0 with this index is cut.
   using PathFilter = bool (*)(std::uint32_t);
 
@@ -66,7 +62,6 @@ class FaultInjector {
   void disturb_flows(std::optional<DurationRange> extra_delay, Duration length);
   void isolate_sender(Duration length) { disturb_flows(std::nullopt, length); }
   void fail_disk(lab::FakeDisk& disk);
-  void apply_disk_faults(lab::FakeDisk& disk, const lab::DiskFaults& faults);
   /// Lets a few more disk operations succeed, and then calls `kill` and cuts the power.
   void cut_power(lab::FakeDisk& disk, Callback kill);
   const DiskSnapshot& draw_snapshot(const std::vector<DiskSnapshot>& snapshots);
@@ -81,16 +76,6 @@ class FaultInjector {
   void schedule_burst(Duration time, std::uint32_t message_count, bool is_ordered);
   void schedule_path_cut(DurationRange period, PathFilter is_cut);
   void revert_sender(FaultInjector& snapshot, Duration snapshot_time, Duration clock_skew);
-  void send_to_any_connection();
-  /// With replays, a restore is a failover to `backup`.
-  void restore_database(const RowMap& backup);
-  /// The promotion follows at once, late, or when the world heals.
-  void fail_over_to(Replica replica);
-  /// Repeats the command while the database fails.
-  void promote_if_due();
-  std::optional<std::uint32_t> find_replaying_sender();
-  /// Injects faults once a sender replays messages, unless `deadline` passes first.
-  void disturb_replay(Duration deadline);
 
   bool kill_sender();
   bool close_sender();
@@ -132,12 +117,6 @@ class FaultInjector {
   bool pause_admission();
   bool restrict_sender();
   bool shrink_budget();
-  bool fail_over_again();
-  /// The former primary returns, with the commits that the replica lacked.
-  bool fail_back();
-  bool repeat_promotion();
-  bool change_retention();
-  bool fill_sender_disk();
 
   World& world_;
   SeededSource& random_;
@@ -152,11 +131,6 @@ class FaultInjector {
   std::vector<std::vector<DiskSnapshot>> receiver_snapshots_;
   /// By aggregator.
   std::vector<std::vector<RowMap>> database_backups_;
-  std::vector<Replica> replicas_;
-  /// The former primary at the latest failover.
-  Replica former_replica_;
-  std::uint32_t failover_count_ = 0;
-  bool is_promotion_due_ = false;
   std::optional<std::uint32_t> failing_sender_;
   /// By (sender, receiver). Nothing means that the two cannot reach each other.
   std::multimap<std::pair<std::uint32_t, std::uint32_t>, std::optional<DurationRange>>

@@ -166,7 +166,7 @@ bool FaultInjector::restore_drained_store() {
                    backup = world_.take_snapshot(get_receiver_host().get_disk())] {
                     world_.kill_sender(get_clone_index());
                     if (store != nullptr) {
-                      restore_database(rows);
+                      world_.restore_database(get_aggregator(), rows);
                     } else {
                       world_.restore_receipts(receiver_, backup);
                     }

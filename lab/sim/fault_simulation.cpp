@@ -51,8 +51,7 @@ void draw_message_options(SeededSource& random, double withdrawn_fraction,
 }
 
 bool has_reverts(std::uint64_t seed) {
-  return (seed >= kFirstRevertSeed && seed < kFirstReplaySeed) ||
-         (seed % 1000 >= 720 && seed % 1000 < 800);
+  return seed >= kFirstRevertSeed || (seed % 1000 >= 720 && seed % 1000 < 800);
 }
 
 /// No seed that is kept as a test is in these ranges.
@@ -69,9 +68,9 @@ void schedule_load(SeededSource& random, SeededSource& feature_random, World& wo
   sender.set_acknowledgement_delay(random.draw_choice<Duration>({0ms, 0ms, 20ms, 1s}));
   sender.set_report_delay(random.draw_choice<Duration>({0ms, 20ms, 1s}));
   // Drawing it would change the other choices of the seeds that are kept as tests.
-  // After a revert, and in a ReplayOracle, only the tag identifies a message.
+  // After a revert, only the tag identifies a message.
   const std::uint64_t seed = world.get_config().scenario.seed;
-  sender.set_resubmission_count(seed % 3 == 0 && !has_reverts(seed) && !has_replays(seed) ? 20 : 0);
+  sender.set_resubmission_count(seed % 3 == 0 && !has_reverts(seed) ? 20 : 0);
   std::uint64_t byte_count = 0;
   Duration time{};
   for (std::uint32_t count = random.draw_choice({3U, 3U, 30U, 30U, 100U, 300U, 1000U});
@@ -147,10 +146,6 @@ void trace_world(World& world) {
       config.has_clone_host, config.deployment.hides_standbys, config.has_one_database,
       config.deployment.outbox_name, config.deployment.max_delivery_count.value_or(0),
       to_seconds(config.scenario.duration));
-  if (config.has_replays) {
-    environment.trace("retention={:.3f} max_outbox_size={}", to_seconds(config.scenario.retention),
-                      world.get_senders().front().get_host().get_config().max_outbox_size);
-  }
   if (spec.lane_count != 0) {
     environment.trace("lanes={} seeds={} foreign_store={}", spec.lane_count,
                       spec.count_seed_members(), config.foreign_store_receiver.has_value());
@@ -203,18 +198,12 @@ void count_observations(World& world, std::map<std::string, std::uint64_t>& coun
   for (ObservedSender& sender : world.get_senders()) {
     for (const EventKind kind :
          {EventKind::disconnected, EventKind::writable, EventKind::storage_failed,
-          EventKind::receipts_lost, EventKind::outbox_behind, EventKind::store_superseded,
-          EventKind::promotion_required, EventKind::replay_started, EventKind::outcome_changed}) {
+          EventKind::receipts_lost, EventKind::outbox_behind}) {
       counts[fmt::format("event.{}", to_string(kind))] += sender.get_event_count(kind);
     }
   }
   for (const ObservedReceiver& receiver : world.get_receivers()) {
     counts["fenced_transactions"] += receiver.get_fenced_count();
-  }
-  if (const ReplayOracle* replays = world.get_replay_oracle()) {
-    for (const auto& [name, count] : replays->get_counts()) {
-      counts["replay." + name] += count;
-    }
   }
   counts["simulator_events"] += world.get_environment().get_loop().get_event_count();
 }
@@ -245,12 +234,6 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
   // A stream of its own keeps the faults of each seed.
   SeededSource feature_random(seed, {kRandomStream, 1});
   behavior.reply_fraction = feature_random.draw_choice({0.0, 0.0, 0.3, 1.0});
-  if (has_replays(seed)) {
-    // To keep the order, the application also releases all later messages that it holds.
-    const double factor = get_world_variant(seed) == WorldVariant::reply_backlog ? 0 : 0.1;
-    behavior.release_probability *= factor;
-    behavior.release_after_commit_probability *= factor;
-  }
   if (has_batch_claims(seed)) {
     behavior.transaction_size = 16;
     behavior.extends_receipts = seed % 4 != 0;
@@ -269,9 +252,6 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
   }
   schedule_variant(feature_random, world, get_world_variant(seed));
   injector.schedule_faults();
-  if (has_replays(seed)) {
-    injector.schedule_failovers();
-  }
   if (has_reverts(seed)) {
     injector.schedule_reverts(
         {seed, {kRandomStream, 2}}, [this, seed](Duration time) -> FaultInjector& {

@@ -17,11 +17,9 @@ struct FaultResult {
   Duration max_stall{};
 };
 
-/// In the seeds from this one up to kFirstReplaySeed, gateway 0 is reverted with its memory. So it
-/// is in 8 of each 100 other seeds.
+/// In the seeds from this one on, gateway 0 is reverted with its memory. So it is in 8 of each 100
+/// lower seeds.
 inline constexpr std::uint64_t kFirstRevertSeed = 1'000'000'000'000;
-/// In the seeds from this one on, the database fails over to replicas that lack its latest commits.
-inline constexpr std::uint64_t kFirstReplaySeed = 9'000'000'000'000;
 /// In each million seeds, those from this one on have messages with Priority::high. So do 8 of each
 /// 100 others.
 inline constexpr std::uint64_t kFirstPrioritySeed = 800'000;

@@ -23,8 +23,6 @@ struct DeploymentOptions {
   std::optional<std::uint32_t> max_delivery_count;
   /// Without it, only gateways on which `block_udp` is ever set have TCP paths.
   bool uses_tcp = false;
-  /// Of each durable outbox, instead of `get_max_pending_bytes`.
-  std::optional<std::uint64_t> max_outbox_size;
 };
 
 std::string make_sender_name(std::uint32_t index);

@@ -10,10 +10,10 @@ Result<ClaimResult> LogWorker::commit_transaction(std::span<const Receipt> recei
   if (!writer_) {
     writer_ = std::make_unique<LogWriter>(random_.draw_value<LogId>());
   }
-  auto claim = store_->commit_transaction(receipts, extends_receipts, writer_.get());
+  auto claim = store_.commit_transaction(receipts, extends_receipts, writer_.get());
   // Nothing runs between a checkout and its append, so the second append cannot fail.
   if (!claim && claim.error().code == ErrorCode::superseded) {
-    claim = store_->commit_transaction(receipts, extends_receipts, writer_.get());
+    claim = store_.commit_transaction(receipts, extends_receipts, writer_.get());
   }
   if (!claim) {
     abandon_log();
@@ -31,7 +31,7 @@ void LogWorker::abandon_log() {
 
 void LogWorker::maintain_logs() {
   if (!former_logs_.empty() && random_.draw_chance(0.1) &&
-      retire_log(*store_, former_logs_.back())) {
+      retire_log(store_, former_logs_.back())) {
     former_logs_.pop_back();
   }
   if (!writer_) {
@@ -41,11 +41,11 @@ void LogWorker::maintain_logs() {
     fold_index_ = writer_->prepare_fold();
   }
   if (random_.draw_chance(0.1)) {
-    std::ignore = fold_log(*store_, writer_->get_id(), fold_index_);
+    std::ignore = fold_log(store_, writer_->get_id(), fold_index_);
   }
   // Another worker has taken the log for a dead one.
   if (random_.draw_chance(0.002)) {
-    std::ignore = retire_log(*store_, writer_->get_id());
+    std::ignore = retire_log(store_, writer_->get_id());
   }
 }
 

@@ -9,21 +9,17 @@ namespace pullwire::sim {
 class LogWorker {
  public:
   LogWorker(ApplicationStore& store, SeededSource random)
-      : store_(&store), random_(std::move(random)) {}
+      : store_(store), random_(std::move(random)) {}
 
   /// As `ApplicationStore::commit_transaction`. Like a consumer, it repeats a failed append.
   Result<ClaimResult> commit_transaction(std::span<const Receipt> receipts, bool extends_receipts);
   /// Its process has stopped, or its database connection is lost.
   void abandon_log();
-  void switch_store(ApplicationStore& store) {
-    abandon_log();
-    store_ = &store;
-  }
 
  private:
   void maintain_logs();
 
-  ApplicationStore* store_;
+  ApplicationStore& store_;
   SeededSource random_;
   std::unique_ptr<LogWriter> writer_;
   /// Of a fold that the writer has requested.

@@ -33,7 +33,6 @@ struct MessageHistory {
   std::uint32_t aggregator = 0;
   std::uint32_t size = 0;
   bool is_ordered = true;
-  bool is_urgent = false;
   MessageId id;
   /// Its `SendOptions::tag`: its own Tag or, for a resubmission, that of the original.
   std::uint64_t batch_number = 0;

@@ -19,10 +19,6 @@ std::string describe_event(const Event& event) {
     text += fmt::format(" {:.6}[{},{})", to_string(range.stream_id), range.sequences.begin,
                         range.sequences.end);
   }
-  for (const ChangedOutcome& change : event.changed_outcomes) {
-    text += fmt::format(" tag {}: {} to {}", change.tag, to_string(change.previous_outcome),
-                        to_string(change.outcome));
-  }
   return event.error ? fmt::format("{}: {}", text, event.error->message) : text;
 }
 
@@ -35,11 +31,6 @@ Duration compute_expiry_tolerance(const Process& receiver, Duration age) {
   constexpr Duration kMaxStatusDelay = 500ms;
   const Duration earlier = receiver.compute_uncounted_time(Duration::max()) - since_acceptance;
   return 1001ms + since_acceptance + std::min(earlier, kMaxStatusDelay);
-}
-
-/// Returns whether `message` may have been delivered before, so that it no longer expires.
-bool is_replayed(const Oracle& oracle, const MessageHistory& message) {
-  return oracle.get_replays() != nullptr && message.stored_verdicts.contains(Verdict::consumed);
 }
 
 }  // namespace
@@ -116,7 +107,6 @@ void ObservedSender::submit_backlog(Connection& connection) {
                                .aggregator = flow,
                                .size = message.size,
                                .is_ordered = message.is_ordered,
-                               .is_urgent = scenario_.is_urgent_flow(flow),
                                .id = *id,
                                .batch_number = options.tag,
                                .headers = message.headers,
@@ -182,12 +172,6 @@ void ObservedSender::handle_start() {
     oracle_.check_last_stored_tag(get_index(), *last_stored_tag, pending_tags, outcomes);
   }
   oracle_.record_sender_start(get_index(), pending_tags, outcomes);
-  if (ReplayOracle* replays = oracle_.get_replays()) {
-    const SenderHostConfig& config = host_.get_config();
-    replays->get_evictions().record_start(
-        get_index(), {oracle_.list_senders_with_name_of(get_index()), config.retention,
-                      config.max_outbox_size, scenario_.count_flows()});
-  }
   for (const Completion::Data& completion : outcomes) {
     handle_completion(completion);
   }
@@ -282,8 +266,7 @@ void ObservedSender::handle_event(const Event& event) {
       continue;
     }
     oracle_.record_sender_event(get_index(), index, event, host_.is_recovering());
-    if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind ||
-        event.kind == EventKind::outcome_changed) {
+    if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
       host_.get_process().post(
           report_delay_, [this] { host_.access_core().acknowledge_reports(host_.read_clock()); });
     }
@@ -352,8 +335,7 @@ void ObservedReceiver::receive_batch() {
     call_begin_index_.reset();
     const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
     const DeliverySource& source = *delivery->source;
-    environment_.trace("R{} is handed tag {} as {:.6}:{} redelivered={} epoch={}", get_index(), tag,
-                       to_string(delivery->id.stream_id), delivery->id.sequence,
+    environment_.trace("R{} is handed tag {} redelivered={} epoch={}", get_index(), tag,
                        delivery->is_redelivered, source.ownership.epoch);
     const HandOver hand_over{
         tag,
@@ -364,13 +346,12 @@ void ObservedReceiver::receive_batch() {
         delivery->is_redelivered,
         begin_index,
         oracle_.get_hand_over_count(),
-        store_ != nullptr && store_->is_fenced(source.key, source.ownership),
-        is_at_former_primary_};
+        store_ != nullptr && store_->is_fenced(source.key, source.ownership)};
     if (!oracle_.record_hand_over(hand_over)) {
       return;
     }
     if (const MessageHistory& message = oracle_.get_messages()[tag];
-        message.expiry_time && !is_replayed(oracle_, message) &&
+        message.expiry_time &&
         now > *message.expiry_time +
                   compute_expiry_tolerance(host_.get_process(), now - message.accept_time)) {
       environment_.report_violation(
@@ -383,12 +364,8 @@ void ObservedReceiver::receive_batch() {
       environment_.report_violation(fmt::format("P1: the payload differs (tag {})", tag));
     }
     held_bytes_ += delivery->payload.get_bytes().size();
-    Duration settle_time =
-        now + random_.draw_duration(behavior_.hold_time.low, behavior_.hold_time.high);
-    if (keeps_order(hand_over) && !held_.empty()) {
-      settle_time = std::max(settle_time, held_.rbegin()->first);
-    }
-    held_.emplace(settle_time, HeldMessage{std::move(delivery), hand_over});
+    held_.emplace(now + random_.draw_duration(behavior_.hold_time.low, behavior_.hold_time.high),
+                  HeldMessage{std::move(delivery), hand_over});
     next_batch_time_ = now + std::max<Duration>(behavior_.batch_interval, 1ns);
   }
   if (held_bytes_ > host_.get_config().budget.memory_budget) {
@@ -400,8 +377,8 @@ void ObservedReceiver::settle_message(HeldMessage held) {
   std::unique_ptr<Delivery>& delivery = held.delivery;
   const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
   held_bytes_ -= delivery->payload.get_bytes().size();
-  if (held.follows_release || lab::SeededRandom(tag, {}).draw_chance(
-                                  behavior_.failing_shares[delivery->source->key.sender_name])) {
+  if (lab::SeededRandom(tag, {}).draw_chance(
+          behavior_.failing_shares[delivery->source->key.sender_name])) {
     release_message(std::move(delivery));
     return;
   }
@@ -422,11 +399,6 @@ void ObservedReceiver::settle_message(HeldMessage held) {
     reply = std::to_string(random_.draw_value<std::uint32_t>());
     reply.resize(random_.draw_choice<std::size_t>({8, 64, 64, kMaxReplySize}));
   }
-  if (store_ == nullptr && oracle_.get_replays() != nullptr && !is_rejected &&
-      !static_cast<ApplicationStore&>(*host_.get_config().shared_store).commit_effect(tag)) {
-    release_message(std::move(delivery));
-    return;
-  }
   oracle_.record_verdict(tag, verdict, reply);
   if (store_ == nullptr) {
     delivery->reply = reply;
@@ -444,13 +416,6 @@ void ObservedReceiver::commit_claims() {
     return;
   }
   std::ranges::stable_sort(claims_, {}, [](const auto& claim) { return claim.delivery->id; });
-  if (oracle_.get_replays() != nullptr) {
-    // The ledger gets the messages of a connection in send order, also across its streams.
-    std::ranges::stable_sort(claims_, {}, [](const HeldMessage& claim) {
-      return std::tie(claim.hand_over.sender_name, claim.hand_over.aggregator,
-                      claim.delivery->id.sequence);
-    });
-  }
   if (behavior_.extends_receipts) {
     oracle_.get_reports().record_extended_receipts();
   }
@@ -467,7 +432,7 @@ void ObservedReceiver::commit_claims() {
   }
   fenced_count_ += claim && *claim == ClaimResult::fenced ? 1 : 0;
   const bool is_granted = claim && *claim == ClaimResult::granted;
-  for (auto& [delivery, hand_over, receipt, follows_release] : std::exchange(claims_, {})) {
+  for (auto& [delivery, hand_over, receipt] : std::exchange(claims_, {})) {
     // A commit in doubt shows only in the store.
     if (const MessageHistory& message = oracle_.get_messages()[hand_over.tag];
         is_granted || (!claim && message.stored_verdict == receipt.verdict &&
@@ -488,34 +453,12 @@ void ObservedReceiver::release_message(std::unique_ptr<Delivery> delivery,
   const Tag tag = oracle_.find_tag(delivery->id, delivery->tag);
   environment_.trace("R{} releases tag {}", get_index(), tag);
   oracle_.record_release(tag, delivery->source->ownership.owner_token);
-  for (auto& [time, held] : held_) {
-    held.follows_release |= held.delivery->source == delivery->source && held.hand_over.tag > tag &&
-                            keeps_order(held.hand_over) && oracle_.get_messages()[tag].is_ordered;
-  }
   host_.release_message(std::move(delivery), delay);
-}
-
-bool ObservedReceiver::keeps_order(const HandOver& hand_over) const {
-  return oracle_.get_replays() != nullptr && oracle_.get_messages()[hand_over.tag].is_ordered;
-}
-
-void ObservedReceiver::switch_database(const std::shared_ptr<ApplicationStore>& store,
-                                       bool is_former_primary) {
-  is_at_former_primary_ = is_former_primary;
-  host_.switch_store(store);
-  store_ = store_ != nullptr ? store.get() : nullptr;
-  if (log_worker_) {
-    log_worker_->switch_store(*store);
-  }
 }
 
 void ObservedReceiver::handle_event(const Event& event) {
   environment_.trace("R{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
-  if (ReplayOracle* replays = oracle_.get_replays();
-      replays != nullptr && event.kind == EventKind::connected) {
-    replays->get_evictions().record_accepted_attach(parse_sender_index(event.peer_name));
-  }
   if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
     // An application that is killed before this has not had the report.
     host_.get_process().post(behavior_.report_delay, [this, event, time = host_.read_clock()] {

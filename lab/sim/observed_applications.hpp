@@ -139,8 +139,6 @@ class ObservedReceiver final : public ReceiverApplication {
   void call_at_next_attach(const std::string& sender_name, Callback callback) {
     attach_callbacks_[sender_name] = std::move(callback);
   }
-  /// Connects the library and the application to another server of the same database.
-  void switch_database(const std::shared_ptr<ApplicationStore>& store, bool is_former_primary);
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
@@ -153,15 +151,11 @@ class ObservedReceiver final : public ReceiverApplication {
     HandOver hand_over;
     /// Set in `claims_`.
     Receipt receipt;
-    /// Whether the application has released an earlier ordered message since this hand-over.
-    bool follows_release = false;
   };
 
   ReceiverHostConfig add_store_observer(ReceiverHostConfig config);
   std::uint32_t get_index() const { return host_.get_config().index; }
   void receive_batch();
-  /// With a ReplayOracle, the application commits ordered messages in order, as a consumer does.
-  bool keeps_order(const HandOver& hand_over) const;
   /// Appends the message to `claims_` if its verdict needs a transaction.
   void settle_message(HeldMessage held);
   /// Settles `claims_` in one transaction, or releases them.
@@ -174,7 +168,6 @@ class ObservedReceiver final : public ReceiverApplication {
   Oracle& oracle_;
   const PayloadSource& payloads_;
   ApplicationStore* store_;
-  bool is_at_former_primary_ = false;
   SeededSource random_;
   ConsumerBehavior behavior_;
   ReceiverHost host_;

@@ -44,7 +44,6 @@ class ObservedStore : public ReceiptStore {
   void observe_rows(std::vector<StoredRow> rows, bool is_whole_store);
   /// Call it when the store may have lost a commit.
   void end_lineage() { ++lineage_; }
-  void copy_lineage(const ObservedStore& original) { lineage_ = original.lineage_; }
   /// Whether a commit has failed since the last one that wrote rows and succeeded.
   bool has_failed_commit() const { return has_failed_commit_; }
 

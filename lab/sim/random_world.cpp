@@ -133,7 +133,7 @@ lab::Scenario draw_scenario(SeededSource& random, const WorldConfig& config, std
       .duration = random.draw_chance(0.005)
                       ? kLongDuration
                       : random.draw_choice<Duration>({300ms, 2s, 2s, 6s, 6s, 60s}),
-      .durable = config.has_clone_host || random.draw_chance(config.has_replays ? 0.95 : 0.6),
+      .durable = config.has_clone_host || random.draw_chance(0.6),
       .aggregators = {.count = random.draw_choice({1U, 1U, 1U, 2U, 2U, 4U}),
                       .link_bits_per_second = random.draw_log_uniform(5e6, 8e9),
                       .standby = may_have_standby(config) && random.draw_chance(0.7),
@@ -174,10 +174,8 @@ void add_lanes(SeededSource random, WorldConfig& config) {
   spec.group = config.has_one_database = true;
   spec.lane_count = random.draw_choice({1U, 2U, 3U, 8U, 8U});
   spec.seed_member_count = random.draw_between(1, std::min(spec.count, 2U));
-  if (!config.has_replays) {
-    config.receipt_mode = random.draw_choice(
-        {ReceiptMode::database, ReceiptMode::transaction, ReceiptMode::transaction});
-  }
+  config.receipt_mode = random.draw_choice(
+      {ReceiptMode::database, ReceiptMode::transaction, ReceiptMode::transaction});
   // A new outbox takes the store of a seed, so a seed must have the right one.
   if (spec.count > spec.seed_member_count && random.draw_chance(0.3)) {
     config.foreign_store_receiver = spec.count - 1;
@@ -187,46 +185,20 @@ void add_lanes(SeededSource random, WorldConfig& config) {
   }
 }
 
-/// Gives the gateways their retention. A group without lanes can have none.
-void add_retention(SeededSource random, WorldConfig& config) {
-  lab::Scenario& scenario = config.scenario;
-  if (scenario.durable && (!scenario.aggregators.group || scenario.aggregators.lane_count != 0)) {
-    scenario.retention = draw_retention(random);
-  }
-  // With the smallest size, a send would block for ever if it waited for a retained message.
-  config.deployment.max_outbox_size = random.draw_choice<std::optional<std::uint64_t>>(
-      {std::nullopt, config.deployment.max_message_size, 1024_MiB, 1024_MiB, 1024_MiB});
-  config.host_model.has_small_retained_files =
-      config.deployment.max_outbox_size == 1024_MiB && random.draw_chance(0.7);
-  if (!scenario.durable) {
-    config.deployment.max_outbox_size.reset();
-  }
-}
-
 }  // namespace
-
-bool has_replays(std::uint64_t seed) {
-  return seed >= kFirstReplaySeed;
-}
-
-Duration draw_retention(SeededSource& random) {
-  return random.draw_choice<Duration>({0s, random.draw_log_duration(50ms, 5s), 2h, 2h, 2h, 2h});
-}
 
 bool has_priorities(std::uint64_t seed) {
   // No seed that is kept as a test without priorities is in these ranges.
   const std::uint64_t index = seed % 1000;
-  return seed % 1'000'000 >= kFirstPrioritySeed || (has_replays(seed) && seed % 5 == 0) ||
-         (index >= 543 && index < 570) || (index >= 730 && index < 750) ||
-         (index >= 785 && index < 795) || (index >= 840 && index < 854) ||
-         (index >= 905 && index < 915);
+  return seed % 1'000'000 >= kFirstPrioritySeed || (index >= 543 && index < 570) ||
+         (index >= 730 && index < 750) || (index >= 785 && index < 795) ||
+         (index >= 840 && index < 854) || (index >= 905 && index < 915);
 }
 
 bool has_lanes(std::uint64_t seed) {
   // No seed that is kept as a test without lanes is in these ranges.
   const std::uint64_t index = seed % 1000;
-  return (seed >= kFirstLaneSeed && seed < kFirstRevertSeed) ||
-         (has_replays(seed) && seed / 4 % 2 == 0) || (index >= 470 && index < 490) ||
+  return (seed >= kFirstLaneSeed && seed < kFirstRevertSeed) || (index >= 470 && index < 490) ||
          (index >= 780 && index < 800) || (index >= 900 && index < 920) ||
          (index >= 926 && index < 950);
 }
@@ -270,12 +242,7 @@ WorldConfig draw_world_config(std::uint64_t seed) {
                                           ReceiptMode::transaction, ReceiptMode::transaction}),
       .has_one_database = random.draw_chance(0.6),
       .has_clone_host = random.draw_chance(0.2),
-      .has_compression = has_compression(seed),
-      .has_replays = has_replays(seed)};
-  if (config.has_replays) {
-    config.receipt_mode = seed % 7 == 0 ? ReceiptMode::database : ReceiptMode::transaction;
-    config.has_one_database = true;
-  }
+      .has_compression = has_compression(seed)};
   config.scenario = draw_scenario(random, config, seed);
   const lab::AggregatorSpec& aggregators = config.scenario.aggregators;
   config.deployment.has_mutual_standbys = config.receipt_mode >= ReceiptMode::database &&
@@ -290,9 +257,6 @@ WorldConfig draw_world_config(std::uint64_t seed) {
   }
   if (has_lanes(seed)) {
     add_lanes({seed, {kRandomStream, 1}}, config);
-  }
-  if (config.has_replays) {
-    add_retention({seed, {kRandomStream, 2}}, config);
   }
   config.deployment.uses_tcp = random.draw_chance(0.4);
   if (config.deployment.uses_tcp) {

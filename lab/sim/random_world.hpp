@@ -12,7 +12,6 @@ inline constexpr std::uint64_t kFirstLaneSeed = 500'000'000'000;
 /// Returns whether the gateways of the world use one group with lanes.
 bool has_lanes(std::uint64_t seed);
 bool has_priorities(std::uint64_t seed);
-bool has_replays(std::uint64_t seed);
 
 WorldConfig draw_world_config(std::uint64_t seed);
 
@@ -26,8 +25,6 @@ enum class WorldVariant : std::uint8_t {
 };
 WorldVariant get_world_variant(std::uint64_t seed);
 
-/// Returns 0, less than a replica's lag, or more than any world lasts.
-Duration draw_retention(SeededSource& random);
 /// Returns a time for which a fault lasts: from much less to more than every protocol timeout.
 Duration draw_fault_length(SeededSource& random, const lab::Scenario& scenario);
 

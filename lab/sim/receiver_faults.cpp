@@ -48,18 +48,10 @@ bool FaultInjector::fail_over_database() {
   return true;
 }
 
-void FaultInjector::restore_database(const RowMap& backup) {
-  if (world_.get_config().has_replays) {
-    fail_over_to({backup});
-  } else {
-    world_.restore_database(get_aggregator(), backup);
-  }
-}
-
 bool FaultInjector::restore_receipts() {
   if (world_.get_store(get_aggregator()) != nullptr) {
     const std::vector<RowMap>& backups = database_backups_[get_aggregator()];
-    restore_database(backups[random_.draw_index(backups.size())]);
+    world_.restore_database(get_aggregator(), backups[random_.draw_index(backups.size())]);
     return true;
   }
   if (world_.get_config().receipt_mode != ReceiptMode::directory) {

@@ -81,10 +81,6 @@ class ReceiverHost final : public Host {
   /// No store request executes until `resume_store`. A pause lasts across a restart.
   void pause_store() { is_store_paused_ = true; }
   void resume_store();
-  /// From now on, every request goes to `store`, which has the id of the former one.
-  void switch_store(std::shared_ptr<ReceiptStore> store) {
-    config_.shared_store = std::move(store);
-  }
   /// Sets what `authorize` returns for each later handshake.
   void set_admission(Status admission) { admission_ = std::move(admission); }
   void wake_application() { application_thread_.wake(); }

@@ -38,8 +38,6 @@ class ReportOracle {
   void record_outcome(std::uint32_t sender, Tag tag, Outcome outcome);
   /// An application extends receipts, so that the store lacks some tags.
   void record_extended_receipts() { has_extended_receipts_ = true; }
-  /// ReplayOracle decides which lost receipts need a report.
-  void allow_replays() { has_replays_ = true; }
   void record_sender_event(std::uint32_t sender, std::uint32_t aggregator, const Event& event,
                            bool is_recovered);
   void record_receiver_event(const Event& event);
@@ -96,7 +94,6 @@ class ReportOracle {
 
   Environment& environment_;
   bool has_extended_receipts_ = false;
-  bool has_replays_ = false;
   const MessageLog& log_;
   std::vector<const StoreOracle*> stores_;
   std::vector<Sender> senders_;

@@ -24,8 +24,6 @@ class Ledger {
   std::span<lab::SendRecord> get_sends(std::uint32_t gateway, std::uint32_t aggregator);
   std::span<lab::ReceiveRecord> get_receives(std::uint32_t gateway, std::uint32_t aggregator);
   const PayloadSource& get_payloads() const { return payloads_; }
-  /// Counts an effect, and numbers it if the application commits in the order of its hand-overs.
-  void record_effect(lab::ReceiveRecord& record);
   lab::Records copy_records() const;
   /// The ledger's table, for a database that loses its latest commits.
   std::vector<std::uint16_t> copy_applied_counts() const;
@@ -33,8 +31,6 @@ class Ledger {
 
  private:
   std::uint32_t aggregator_count_;
-  bool has_commit_ranks_;
-  std::uint32_t effect_count_ = 0;
   PayloadSource payloads_;
   lab::Records records_;
   /// The index of each connection's first record, and the end.

@@ -1,7 +1,5 @@
 #include "lab/sim/scenario_database.hpp"
 
-#include "lab/load/replay_progress.hpp"
-
 namespace pullwire::sim {
 
 ScenarioDatabase::ScenarioDatabase(Environment& environment, const lab::Scenario& scenario,
@@ -15,9 +13,6 @@ std::shared_ptr<ApplicationStore> ScenarioDatabase::open_store(std::uint32_t rec
   std::shared_ptr<ApplicationStore>& store = stores_[receiver % stores_.size()];
   if (scenario_.aggregators.has_sql_store() && !store) {
     store = std::make_shared<ApplicationStore>(environment_.make_random());
-    if (scenario_.retention > 0s) {
-      PW_CHECK(store->promote(PromotionMode::replay, environment_.read_wall_clock()));
-    }
   }
   return store;
 }
@@ -40,12 +35,6 @@ void ScenarioDatabase::schedule_events() {
     });
     environment_.schedule_at(event.get_end(), [this, &event] { end_event(event); });
   }
-}
-
-bool ScenarioDatabase::has_unfinished_replay() const {
-  return scenario_.has_replay() && !std::ranges::all_of(stores_, [this](const auto& store) {
-           return lab::are_replays_complete(*store, scenario_.gateways.size());
-         });
 }
 
 void ScenarioDatabase::copy_to_replica() {
@@ -77,9 +66,6 @@ void ScenarioDatabase::end_event(const lab::Event& event) {
     store->set_faults({});
     if (event.kind != lab::EventKind::pause_database) {
       store->restart();
-    }
-    if (event.kind == lab::EventKind::promote_replica && scenario_.has_replay()) {
-      PW_CHECK(store->promote(PromotionMode::replay, environment_.read_wall_clock()));
     }
   }
   for (Aggregator* client : clients_) {

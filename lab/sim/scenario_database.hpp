@@ -16,8 +16,6 @@ class ScenarioDatabase {
   void add_client(Aggregator& aggregator) { clients_.push_back(&aggregator); }
   /// Call it once, after every `open_store` and `add_client`.
   void schedule_events();
-  /// Whether the fleet list has a gateway that may yet replay a message.
-  bool has_unfinished_replay() const;
   const std::vector<lab::DatabaseOutage>& get_outages() const { return outages_; }
 
  private:

@@ -248,8 +248,7 @@ class ScenarioSimulation {
   }
 
   bool is_finished(Duration time) const {
-    return time >= scenario_.duration && std::ranges::all_of(gateways_, &Gateway::is_finished) &&
-           !database_.has_unfinished_replay();
+    return time >= scenario_.duration && std::ranges::all_of(gateways_, &Gateway::is_finished);
   }
 
   void sample_aggregators(std::uint32_t interval) {

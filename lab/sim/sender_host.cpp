@@ -73,14 +73,9 @@ Status SenderHost::start_process() {
   core_config.start_wall_time = core_config.read_wall_clock();
   std::unique_ptr<OutboxStore> outbox;
   if (config_.is_durable) {
-    RetentionLimits limits = choose_retention_limits(config_.retention, config_.max_outbox_size);
-    if (environment_.get_host_model().has_small_retained_files) {
-      limits.max_buffer_charge = 2_KiB;
-      limits.max_file_size = 32_KiB;
-    }
     Result<OpenedOutbox> opened = open_directory_outbox(
         get_disk(), random_, "outbox", environment_.get_host_model().log_options,
-        choose_segment_charge(config_.max_outbox_size), limits);
+        choose_segment_charge(config_.max_outbox_size));
     if (!opened) {
       return opened.error();
     }
@@ -89,8 +84,7 @@ Status SenderHost::start_process() {
     }
     core_config.outbox_identity = std::move(opened->identity);
     for (auto& [name, connection] : opened->recovered.connections) {
-      auto tags = opened->store->read_tags(
-          name, connection.pending_messages.subtract(connection.replayed_messages));
+      auto tags = opened->store->read_tags(name, connection.pending_messages);
       if (!tags) {
         return tags.error();
       }
@@ -98,7 +92,6 @@ Status SenderHost::start_process() {
     }
     core_config.recovered_outbox = std::move(opened->recovered);
     core_config.max_outbox_size = config_.max_outbox_size;
-    core_config.retention = config_.retention;
     outbox = std::move(opened->store);
   }
   core_config.has_increasing_tags = config_.has_increasing_tags;

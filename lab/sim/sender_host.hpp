@@ -27,7 +27,6 @@ struct SenderHostConfig {
   std::uint64_t max_message_size = 4_MiB;
   bool is_durable = false;
   std::uint64_t max_outbox_size = Outbox().max_size;
-  Duration retention{};
 };
 
 /// Called only while the process runs. Each method may call the host.
@@ -57,8 +56,6 @@ class SenderHost final : public Host {
   void begin_close();
   bool is_closing() const { return instance_->is_closing; }
   void set_greed(const Greed& greed) { greed_ = greed; }
-  /// Applies from the next start.
-  void set_retention(Duration retention) { config_.retention = retention; }
   /// From the next start on, the connections are the members of one group.
   void join_group() { config_.is_group = true; }
   /// From the next start on, the group lacks its last member.
@@ -76,7 +73,7 @@ class SenderHost final : public Host {
 
   const SenderHostConfig& get_config() const { return config_; }
   std::chrono::system_clock::time_point read_true_wall_clock() const {
-    return environment_.read_wall_clock();
+    return std::chrono::system_clock::time_point(24h + environment_.get_elapsed());
   }
   std::chrono::system_clock::time_point read_wall_clock() const {
     return read_true_wall_clock() + wall_clock_error_;

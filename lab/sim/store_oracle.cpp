@@ -60,36 +60,6 @@ void StoreOracle::record_rows(std::uint32_t receiver, std::span<const StoredRow>
   }
 }
 
-void StoreOracle::record_former_rows(std::span<const StoredRow> rows) {
-  for (const StoredRow& row : rows) {
-    const auto kind = static_cast<RowKind>(row.key.front());
-    if (row.value.empty() || (kind != RowKind::stream && kind != RowKind::reply_page)) {
-      continue;
-    }
-    const StreamId stream_id = get_key_stream_id(row.key.substr(0, 1 + sizeof(StreamId)));
-    const RowContent content = decode_row(row.key, row).value();
-    const auto* stream = std::get_if<StreamRow>(&content);
-    if (stream == nullptr) {
-      record_replies(stream_id, std::get<ReplyPageRow>(content));
-      continue;
-    }
-    record_replies(stream_id, stream->replies.recent);
-    for (const OutcomeRun& run : stream->receipts.runs) {
-      for (const Tag tag : log_.list_tags({stream_id, run.sequences})) {
-        MessageHistory& message = log_.messages[tag];
-        message.stored_verdicts.insert(run.verdict);
-        message.was_receipt_lost |= message.stored_verdict != run.verdict;
-      }
-    }
-  }
-}
-
-void StoreOracle::set_former_primary(bool is_running) {
-  if (std::exchange(has_former_primary_, is_running)) {
-    rollback_time_ = environment_.get_elapsed();
-  }
-}
-
 void StoreOracle::record_replies(const StreamId& stream_id, const ReplyPageRow& page) {
   for (const auto& [sequence, bytes] : page.replies) {
     // A message that a revert has moved to a new stream has no entry.
@@ -212,10 +182,6 @@ const char* StoreOracle::find_invalid_change(const MessageHistory& message,
   }
   if (!message.stored_verdict && verdict >= Verdict::forgotten &&
       message.is_withdrawn(environment_.get_elapsed())) {
-    return nullptr;
-  }
-  if (!message.stored_verdict && verdict == Verdict::cancelled && has_replays_ &&
-      message.was_receipt_lost) {
     return nullptr;
   }
   if (!message.stored_verdict && message.is_refusable() &&

@@ -23,12 +23,6 @@ class StoreOracle {
 
   /// A StoreObserver. `receiver` matters only after `record_second_store`.
   void record_rows(std::uint32_t receiver, std::span<const StoredRow> rows, bool is_whole_store);
-  /// Takes the rows of a former primary that still runs. The store has lost their verdicts.
-  void record_former_rows(std::span<const StoredRow> rows);
-  /// While a former primary runs, a sender can meet the store's former contents.
-  void set_former_primary(bool is_running);
-  /// Lets a sender give a lost message that took no effect the verdict `cancelled`.
-  void allow_replays() { has_replays_ = true; }
   /// The store was restored or wiped, so the next whole store may have any earlier contents.
   void record_rollback();
   /// The rows come from two stores, so any change may be a rollback.
@@ -38,7 +32,7 @@ class StoreOracle {
 
   /// Returns the time since t=0 until which the store last had its former contents.
   std::optional<Duration> get_rollback_time() const {
-    return is_rollback_due_ || has_former_primary_ ? Duration::max() : rollback_time_;
+    return is_rollback_due_ ? Duration::max() : rollback_time_;
   }
   /// Returns whether a rollback has taken the verdict of `message`, from both stores if there are
   /// two.
@@ -71,8 +65,6 @@ class StoreOracle {
   std::map<StreamId, VerdictSets> streams_;
   /// By the key of the connection's row.
   std::map<std::string, UniqueId> owner_tokens_;
-  bool has_replays_ = false;
-  bool has_former_primary_ = false;
   bool has_second_store_ = false;
   /// With two stores, the receiver that has granted each ownership.
   std::map<UniqueId, std::uint32_t> receivers_by_token_;

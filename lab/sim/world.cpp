@@ -11,8 +11,6 @@ namespace {
 
 constexpr Duration kStartRetryDelay = 100ms;
 constexpr Duration kPollInterval = 10ms;
-/// Each comparison with the ledger visits every message.
-constexpr Duration kLedgerPollInterval = 250ms;
 /// Twice the protocol's longest timeout.
 constexpr Duration kStallTimeout = 2 * kReceiverIdleTimeout;
 
@@ -24,9 +22,8 @@ std::vector<SenderDescription> describe_senders(const WorldConfig& config) {
   std::vector<SenderDescription> senders;
   for (std::uint32_t gateway = 0; gateway < config.scenario.gateways.size(); ++gateway) {
     senders.push_back({get_name_index(config, gateway),
-                       config.deployment.max_outbox_size.value_or(
-                           get_max_pending_bytes(config.scenario, gateway)),
-                       config.scenario.durable, !config.deployment.outbox_name.empty()});
+                       get_max_pending_bytes(config.scenario, gateway), config.scenario.durable,
+                       !config.deployment.outbox_name.empty()});
   }
   return senders;
 }
@@ -66,10 +63,6 @@ World::World(WorldConfig config)
   if (config_.has_compression) {
     payloads_.make_compressible();
   }
-  if (config_.has_replays) {
-    oracle_.enable_replays(config_.receipt_mode == ReceiptMode::transaction,
-                           config_.scenario.aggregators.lane_count != 0);
-  }
   create_stores();
   create_receivers();
   for (std::uint32_t gateway = 0; gateway < config_.scenario.gateways.size(); ++gateway) {
@@ -96,13 +89,7 @@ void World::create_stores() {
     stores_.push_back(index < aggregator ? stores_[index] : nullptr);
     if (has_database(config_) && !stores_.back()) {
       stores_.back() = std::make_shared<ApplicationStore>(environment_.make_random());
-      stores_.back()->set_observer(
-          [this, &store_oracle](std::span<const StoredRow> rows, bool is_whole_store) {
-            store_oracle.record_rows(0, rows, is_whole_store);
-            if (ReplayOracle* replays = oracle_.get_replays()) {
-              replays->record_rows(true, rows, is_whole_store);
-            }
-          });
+      stores_.back()->set_observer(std::bind_front(&StoreOracle::record_rows, &store_oracle, 0));
     }
   }
 }
@@ -134,21 +121,16 @@ Duration World::finish_work(Duration timeout) {
   const Duration start = environment_.get_elapsed();
   Duration max_stall{};
   for (bool is_finished = false; !is_finished && !environment_.get_violation();) {
-    const bool is_long_wait = config_.has_replays && environment_.get_elapsed() > start + 1s;
-    run_for(is_long_wait ? kLedgerPollInterval : kPollInterval);
+    run_for(kPollInterval);
     is_finished = true;
     const Duration now = environment_.get_elapsed();
     for (const std::uint32_t index : enabled_senders_) {
-      auto work = senders_[index].find_unfinished_work();
-      work = work || !config_.has_replays ? work : find_replay_problem(index);
+      const auto work = senders_[index].find_unfinished_work();
       if (!work || excused_senders_.contains(index)) {
         continue;
       }
       is_finished = false;
-      const Duration replay_time =
-          config_.has_replays ? oracle_.get_replays()->get_replay_time(index) : start;
-      max_stall = std::max(
-          max_stall, now - std::max({start, senders_[index].get_outcome_time(), replay_time}));
+      max_stall = std::max(max_stall, now - std::max(start, senders_[index].get_outcome_time()));
       if (max_stall >= kStallTimeout || now - start >= timeout) {
         for (ObservedReceiver& receiver : receivers_) {
           receiver.get_host().trace_statistics();
@@ -255,9 +237,6 @@ DiskSnapshot World::take_snapshot(const lab::FakeDisk& disk) {
   for (std::uint32_t index = 0; index < senders_.size(); ++index) {
     if (&senders_[index].get_host().get_disk() == &disk) {
       snapshot.outbox = oracle_.get_reports().get_outbox(index);
-      if (const ReplayOracle* replays = oracle_.get_replays()) {
-        snapshot.outcomes = replays->get_outcomes(index);
-      }
     }
   }
   return snapshot;
@@ -267,12 +246,6 @@ void World::restore_outbox(std::uint32_t sender, const DiskSnapshot& snapshot) {
   kill_sender(sender);
   senders_[sender].get_host().get_disk().restore_snapshot(snapshot.image);
   oracle_.record_outbox_rollback(sender, snapshot.outbox);
-  if (ReplayOracle* replays = oracle_.get_replays()) {
-    replays->replace_outcomes(sender, snapshot.outcomes);
-    if (get_name_index(config_, sender) != sender) {
-      replays->record_clone(0, sender);
-    }
-  }
 }
 
 void World::revert_sender(std::uint32_t sender, World& snapshot, Duration clock_skew) {

@@ -36,8 +36,6 @@ struct WorldConfig {
   TraceLevel trace_level = TraceLevel::none;
   /// If true, each message has its own codec or none, and some are malformed.
   bool has_compression = false;
-  /// If true, a ReplayOracle follows the ledger. It needs one database.
-  bool has_replays = false;
 };
 
 /// The default is an empty disk.
@@ -45,22 +43,6 @@ struct DiskSnapshot {
   lab::DiskImage image;
   /// The oracle's model of a sender's disk.
   OutboxModel outbox;
-  HeardOutcomes outcomes;
-};
-
-struct FailoverOptions {
-  /// These keep using the former primary, until `stop_former_primary` or the next failover.
-  std::set<std::uint32_t> stranded_receivers;
-  /// If true, the replica serves before its promotion, as the snapshot of a volume does.
-  bool keeps_identity = false;
-  /// See Replica.
-  std::set<Tag> discarded_tags;
-};
-
-struct Replica {
-  RowMap rows;
-  /// The messages that a promotion had discarded when the rows were copied.
-  std::set<Tag> discarded_tags;
 };
 
 /// Every process starts at t=0. A process that cannot open its store tries again.
@@ -72,8 +54,6 @@ class World {
   Environment& get_environment() { return environment_; }
   const std::vector<MessageHistory>& get_messages() const { return oracle_.get_messages(); }
   const Oracle& get_oracle() const { return oracle_; }
-  /// Null without `has_replays`.
-  ReplayOracle* get_replay_oracle() { return oracle_.get_replays(); }
   std::deque<ObservedSender>& get_senders() { return senders_; }
   std::deque<ObservedReceiver>& get_receivers() { return receivers_; }
   /// Null unless the receipts are in the application's database.
@@ -110,15 +90,6 @@ class World {
   void revert_sender(std::uint32_t sender, World& snapshot, Duration clock_skew);
   /// The receivers keep running. An empty `backup` wipes the database.
   void restore_database(std::uint32_t aggregator, RowMap backup, bool ends_incarnation = true);
-  /// These five methods need `has_replays`.
-  Replica take_replica() const;
-  /// Makes `replica` the primary.
-  void fail_over_database(RowMap replica, const FailoverOptions& options = {});
-  void stop_former_primary();
-  /// As `pullwire store promote` at the primary. It fails while the database does.
-  Status promote_database(PromotionMode mode = PromotionMode::replay);
-  /// The server that the latest failover has replaced, or null. Its backup serves a failback.
-  ApplicationStore* get_former_primary() { return former_primary_.get(); }
   /// Gives the last gateway a snapshot of gateway 0.
   void clone_outbox(const DiskSnapshot& snapshot);
   void clone_receipts(std::uint32_t source, std::uint32_t target);
@@ -129,16 +100,12 @@ class World {
   /// Returns whether to try again.
   bool handle_start_result(const std::string& name, const Status& status);
   void wait_for_sender_exit(std::uint32_t index);
-  /// Describes what is wrong with the store's list of losses, or with the bytes that `sender`
-  /// retains.
-  std::optional<std::string> find_replay_problem(std::uint32_t sender);
 
   WorldConfig config_;
   Environment environment_;
   PayloadSource payloads_;
   Oracle oracle_;
   std::vector<std::shared_ptr<ApplicationStore>> stores_;
-  std::shared_ptr<ApplicationStore> former_primary_;
   std::deque<ObservedReceiver> receivers_;
   std::deque<ObservedSender> senders_;
   /// The senders that were started and not stopped since, even if opening the outbox failed.

@@ -32,11 +32,10 @@ std::string_view to_string(Priority priority) {
 
 std::string_view to_string(EventKind kind) {
   static constexpr std::array kNames = {
-      "connected",      "disconnected",     "connect_failed",     "writable",
-      "stored",         "storage_failed",   "storage_recovered",  "receipts_lost",
-      "outbox_behind",  "delivery_failing", "storage_damaged",    "ingress_rule_missing",
-      "failed_over",    "store_superseded", "promotion_required", "replay_started",
-      "outcome_changed"};
+      "connected",     "disconnected",     "connect_failed",    "writable",
+      "stored",        "storage_failed",   "storage_recovered", "receipts_lost",
+      "outbox_behind", "delivery_failing", "storage_damaged",   "ingress_rule_missing",
+      "failed_over"};
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -17,7 +17,7 @@ static_assert(PULLWIRE_REJECTED_TOO_MANY_DELIVERIES == kRejectedTooManyDeliverie
 static_assert(PULLWIRE_INVALID_ARGUMENT == static_cast<int>(ErrorCode::invalid_argument));
 static_assert(PULLWIRE_STORE_UNAVAILABLE == static_cast<int>(ErrorCode::store_unavailable));
 static_assert(PULLWIRE_OUTCOME_UNKNOWN == static_cast<int>(Outcome::unknown));
-static_assert(PULLWIRE_EVENT_OUTCOME_CHANGED == static_cast<int>(EventKind::outcome_changed));
+static_assert(PULLWIRE_EVENT_FAILED_OVER == static_cast<int>(EventKind::failed_over));
 static_assert(PULLWIRE_LIMITER_STORAGE == static_cast<int>(Limiter::storage));
 static_assert(PULLWIRE_LOG_ERROR == static_cast<int>(LogLevel::error));
 static_assert(PULLWIRE_VERDICT_FORGOTTEN == static_cast<int>(Verdict::forgotten));
@@ -35,20 +35,6 @@ Status export_credentials(Result<Credentials> result, pullwire_credentials** cre
   check_not_null(static_cast<const void*>(credentials), "credentials");
   *credentials = new pullwire_credentials{*result, result->name()};
   return {};
-}
-
-/// The result borrows the strings of `source`.
-pullwire_changed_outcome export_changed_outcome(const ChangedOutcome& source) {
-  return {.id = {convert_id(source.id.stream_id), source.id.sequence},
-          .tag = source.tag,
-          .previous_outcome = static_cast<pullwire_outcome>(source.previous_outcome),
-          .outcome = static_cast<pullwire_outcome>(source.outcome),
-          .rejection_code = source.rejection_code,
-          .rejection_reason = source.rejection_reason.c_str(),
-          .rejection_reason_size = source.rejection_reason.size(),
-          .reply = source.reply.c_str(),
-          .reply_size = source.reply.size(),
-          .reply_dropped = source.reply_dropped};
 }
 
 }  // namespace
@@ -140,9 +126,6 @@ void dispatch_events(const std::vector<Event>& events, pullwire_event_callback c
                               tags.through_tag.value_or(0), tags.later_tags.data(),
                               tags.later_tags.size()});
     }
-    std::vector<pullwire_changed_outcome> changed_outcomes;
-    std::ranges::transform(event.changed_outcomes, std::back_inserter(changed_outcomes),
-                           export_changed_outcome);
     const pullwire_event converted{
         .kind = static_cast<pullwire_event_kind>(event.kind),
         .peer_name = event.peer_name.c_str(),
@@ -153,9 +136,7 @@ void dispatch_events(const std::vector<Event>& events, pullwire_event_callback c
         .settled_tags = settled_tags.data(),
         .settled_tags_count = settled_tags.size(),
         .receiver_name = event.receiver_name.c_str(),
-        .priority = static_cast<pullwire_priority>(event.priority),
-        .changed_outcomes = changed_outcomes.data(),
-        .changed_outcome_count = changed_outcomes.size()};
+        .priority = static_cast<pullwire_priority>(event.priority)};
     callback(context, &converted);
   }
 }
@@ -199,7 +180,7 @@ const char* pullwire_get_outcome_name(pullwire_outcome outcome) {
 }
 
 const char* pullwire_get_event_name(pullwire_event_kind kind) {
-  return get_name<EventKind>(kind, 0, PULLWIRE_EVENT_OUTCOME_CHANGED);
+  return get_name<EventKind>(kind, 0, PULLWIRE_EVENT_FAILED_OVER);
 }
 
 const char* pullwire_get_limiter_name(pullwire_limiter limiter) {

@@ -1,16 +1,20 @@
 // The members and the senders of a store in the C ABI.
-#include "c_api/store_calls.hpp"
+#include "c_api/conversions.hpp"
 
 using namespace pullwire;
 using namespace pullwire::c_api;
 
 namespace {
 
+ReceiptStore& read_store(pullwire_receipt_store* store) {
+  return *dereference(store, "store").store;
+}
+
 std::int64_t convert_time(std::optional<SystemTime> time) {
   return time.value_or(SystemTime()).time_since_epoch().count();
 }
 
-void report_member(const MemberStatus& source, pullwire_member_callback callback, void* context) {
+void report_status(const MemberStatus& source, pullwire_member_callback callback, void* context) {
   std::vector<const char*> addresses;
   for (const std::string& address : source.member.addresses) {
     addresses.push_back(address.c_str());
@@ -25,8 +29,7 @@ void report_member(const MemberStatus& source, pullwire_member_callback callback
   callback(context, &status);
 }
 
-void report_gateway(const GatewayStatus& source, pullwire_gateway_callback callback,
-                    void* context) {
+void report_status(const GatewayStatus& source, pullwire_gateway_callback callback, void* context) {
   const std::string outbox_name = escape_name(source.outbox_name);
   const std::string version = escape_name(source.version);
   const pullwire_gateway_status status{
@@ -42,14 +45,24 @@ void report_gateway(const GatewayStatus& source, pullwire_gateway_callback callb
       .pending_bytes = source.pending_bytes,
       .last_contact_time = convert_time(source.last_contact_time),
       .oldest_acceptance_time = convert_time(source.oldest_acceptance_time),
-      .certificate_expiry_time = convert_time(source.certificate_expiry_time),
-      .retained_messages = source.retained_messages,
-      .retained_bytes = source.retained_bytes,
-      .replay_pending_messages = source.replay_pending_messages,
-      .replay_window = source.replay_window.count(),
-      .store_generation = source.store_generation,
-      .promotion_pending = source.promotion_pending};
+      .certificate_expiry_time = convert_time(source.certificate_expiry_time)};
   callback(context, &status);
+}
+
+/// Passes each element of `list(store)` to `callback`.
+pullwire_status report_statuses(const auto& list, pullwire_receipt_store* store, auto callback,
+                                void* context) {
+  return call_guarded([&]() -> Status {
+    check_not_null(reinterpret_cast<const void*>(callback), "callback");
+    const auto statuses = list(read_store(store));
+    if (!statuses) {
+      return statuses.error();
+    }
+    for (const auto& status : *statuses) {
+      report_status(status, callback, context);
+    }
+    return {};
+  });
 }
 
 pullwire_status edit_member(const auto& edit, pullwire_receipt_store* store, const char* group_name,
@@ -64,7 +77,7 @@ pullwire_status edit_member(const auto& edit, pullwire_receipt_store* store, con
 
 pullwire_status pullwire_list_group_members(pullwire_receipt_store* store,
                                             pullwire_member_callback callback, void* context) {
-  return report_elements(list_group_members, report_member, store, callback, context);
+  return report_statuses(list_group_members, store, callback, context);
 }
 
 pullwire_status pullwire_add_group_member(pullwire_receipt_store* store, const char* group_name,
@@ -90,7 +103,7 @@ pullwire_status pullwire_remove_group_member(pullwire_receipt_store* store, cons
 
 pullwire_status pullwire_list_gateways(pullwire_receipt_store* store,
                                        pullwire_gateway_callback callback, void* context) {
-  return report_elements(list_gateways, report_gateway, store, callback, context);
+  return report_statuses(list_gateways, store, callback, context);
 }
 
 pullwire_status pullwire_forget_gateway(pullwire_receipt_store* store, const char* sender_name,

@@ -90,7 +90,6 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
                       : Outbox::in_directory(source.outbox_directory);
   outbox.name = read_optional_string(source.outbox_name);
   assign_if_set(outbox.max_size, source.outbox_max_size);
-  outbox.retention = Duration(source.outbox_retention);
   SenderOptions options{.credentials = read_credentials(source.credentials),
                         .outbox = std::move(outbox),
                         .log = wrap_log(source.log, source.context),

@@ -58,12 +58,7 @@ class ConnectionList {
                             .path_count = path_pointers.size(),
                             .pending_bytes = source.pending_bytes,
                             .oldest_queued_age = source.oldest_queued_age.count(),
-                            .receiver_name = source.receiver_name.c_str(),
-                            .retained_messages = source.retained_messages,
-                            .retained_bytes = source.retained_bytes,
-                            .replay_window = source.replay_window.count(),
-                            .replay_pending_messages = source.replay_pending_messages,
-                            .store_generation = source.store_generation});
+                            .receiver_name = source.receiver_name.c_str()});
     pointers_.push_back(&connections_.back());
   }
 
@@ -100,9 +95,8 @@ pullwire_status format_snapshot(pullwire_metrics* metrics, const SnapshotType* s
 }
 
 pullwire_health_statistics export_health(const HealthStatistics& health) {
-  return {health.certificate_expiry_time, health.storage_failing,     health.storage_faults,
-          health.failing_deliveries,      health.unpromoted_attaches, health.superseded_attaches,
-          health.changed_outcomes};
+  return {health.certificate_expiry_time, health.storage_failing, health.storage_faults,
+          health.failing_deliveries};
 }
 
 }  // namespace

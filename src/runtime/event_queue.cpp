@@ -14,8 +14,7 @@ constexpr std::size_t kMaxMergedRangeCount = 4096;
 
 bool is_state_event(EventKind kind) {
   return kind != EventKind::writable && kind != EventKind::stored &&
-         kind != EventKind::receipts_lost && kind != EventKind::outbox_behind &&
-         kind != EventKind::replay_started && kind != EventKind::outcome_changed;
+         kind != EventKind::receipts_lost && kind != EventKind::outbox_behind;
 }
 
 void merge_range(std::vector<StreamRange>& ranges, const StreamRange& added) {
@@ -30,7 +29,7 @@ void merge_range(std::vector<StreamRange>& ranges, const StreamRange& added) {
   ranges.push_back(added);
 }
 
-void merge_event(Event& queued, Event added, std::size_t max_change_count) {
+void merge_event(Event& queued, Event added) {
   if (queued.ranges.size() + added.ranges.size() > kMaxMergedRangeCount) {
     std::ranges::move(std::exchange(added.ranges, {}), std::back_inserter(queued.ranges));
     queued.ranges = widen_ranges(queued.ranges, kMaxMergedRangeCount);
@@ -40,13 +39,6 @@ void merge_event(Event& queued, Event added, std::size_t max_change_count) {
   }
   if (added.kind == EventKind::outbox_behind && added.error) {
     queued.error = added.error;
-  }
-  // Without an error, a `receipts_lost` needs an acknowledgement.
-  if (added.kind == EventKind::receipts_lost && !added.error) {
-    queued.error.reset();
-  }
-  if (queued.changed_outcomes.size() < max_change_count) {
-    std::ranges::move(added.changed_outcomes, std::back_inserter(queued.changed_outcomes));
   }
   for (SettledTags& tags : added.settled_tags) {
     const auto same_stream =
@@ -70,9 +62,6 @@ void EventQueue::count_event(const Event& event) {
   health_.storage_faults +=
       kind == EventKind::storage_failed || kind == EventKind::storage_damaged ? 1 : 0;
   health_.failing_deliveries += kind == EventKind::delivery_failing ? 1 : 0;
-  health_.unpromoted_attaches += kind == EventKind::promotion_required ? 1 : 0;
-  health_.superseded_attaches += kind == EventKind::store_superseded ? 1 : 0;
-  health_.changed_outcomes += event.changed_outcomes.size();
 }
 
 void EventQueue::push_event(Event event) {
@@ -90,7 +79,7 @@ void EventQueue::push_event(Event event) {
   if (is_new) {
     entry->second = {next_position_++, std::move(event)};
   } else {
-    merge_event(entry->second.event, std::move(event), max_change_count_);
+    merge_event(entry->second.event, std::move(event));
   }
 }
 

@@ -13,14 +13,10 @@ namespace pullwire {
 inline constexpr std::size_t kMaxStateEventCount = 4096;
 
 /// Beyond kMaxStateEventCount, the oldest state event is dropped. An event that the application
-/// must act on (`writable`, `stored`, `replay_started` and the reports) is never dropped, but is
+/// must act on (`writable`, `stored`, `receipts_lost`, `outbox_behind`) is never dropped, but is
 /// merged with a queued one of the same kind, peer and priority. Not thread-safe.
 class EventQueue {
  public:
-  /// A queued event that has `max_change_count` of `changed_outcomes` gains only further `ranges`.
-  explicit EventQueue(std::size_t max_change_count = SIZE_MAX)
-      : max_change_count_(max_change_count) {}
-
   void push_event(Event event);
   /// Returns the events in the order in which they were first queued.
   std::vector<Event> take_events();
@@ -40,7 +36,6 @@ class EventQueue {
 
   void count_event(const Event& event);
 
-  std::size_t max_change_count_;
   HealthStatistics health_;
   std::uint64_t failing_storage_count_ = 0;
   std::deque<Entry> state_events_;

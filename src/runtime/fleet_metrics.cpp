@@ -26,9 +26,6 @@ std::vector<GatewayStatus> merge_outboxes(std::vector<GatewayStatus> outboxes) {
     gateway.online &= outbox.online;
     gateway.pending_messages += outbox.pending_messages;
     gateway.pending_bytes += outbox.pending_bytes;
-    gateway.replay_pending_messages += outbox.replay_pending_messages;
-    gateway.promotion_pending |= outbox.promotion_pending;
-    gateway.replay_window = std::min(gateway.replay_window, outbox.replay_window);
     if (outbox.certificate_expiry_time) {
       gateway.certificate_expiry_time =
           std::min(gateway.certificate_expiry_time.value_or(SystemTime::max()),
@@ -55,36 +52,9 @@ void add_totals(std::span<const GatewayStatus> gateways, FamilyBuilder& builder)
   builder.add_series("pending_bytes", "Their size.", byte_count);
 }
 
-void add_replay(std::vector<GatewayStatus> gateways, std::size_t max_count,
-                FamilyBuilder& builder) {
-  double unpromoted_count = 0;
-  double message_count = 0;
-  for (const GatewayStatus& gateway : gateways) {
-    unpromoted_count += gateway.promotion_pending ? 1 : 0;
-    message_count += static_cast<double>(gateway.replay_pending_messages);
-  }
-  builder.add_series("promotion_pending_gateways",
-                     "Gateways with an outbox that has not seen the latest promotion.",
-                     unpromoted_count);
-  builder.add_series("replay_pending_messages", "Messages that replays have yet to finish.",
-                     message_count);
-  // Gateways without retention would displace those whose window has shrunk.
-  builder.add_series("unretained_gateways", "Gateways with an outbox that can replay nothing.",
-                     static_cast<double>(std::erase_if(gateways, [](const auto& gateway) {
-                       return gateway.replay_window == 0s;
-                     })));
-  std::ranges::stable_sort(gateways, {}, &GatewayStatus::replay_window);
-  gateways.resize(std::min(max_count, gateways.size()));
-  for (const GatewayStatus& gateway : gateways) {
-    builder.add_series("gateway_replay_window_seconds", "How far back it can replay.",
-                       to_seconds(gateway.replay_window), {{"gateway", gateway.sender_name}});
-  }
-}
-
 void add_gateways(std::vector<GatewayStatus> gateways, std::size_t max_count,
                   FamilyBuilder& builder) {
   add_totals(gateways, builder);
-  add_replay(gateways, max_count, builder);
   for (const GatewayStatus& gateway :
        std::span(gateways).first(std::min(max_count, gateways.size()))) {
     const MetricLabels labels = {{"gateway", gateway.sender_name}};

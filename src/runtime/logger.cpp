@@ -23,14 +23,10 @@ LogLevel select_level(const Event& event) {
     case EventKind::outbox_behind:
     case EventKind::delivery_failing:
     case EventKind::ingress_rule_missing:
-    case EventKind::store_superseded:
-    case EventKind::replay_started:
       return LogLevel::warning;
     case EventKind::storage_failed:
     case EventKind::storage_damaged:
     case EventKind::receipts_lost:
-    case EventKind::promotion_required:
-    case EventKind::outcome_changed:
       break;
   }
   return LogLevel::error;
@@ -72,10 +68,6 @@ void Logger::write_event(const Event& event) const {
     if (tags.through_tag) {
       text += fmt::format(" through_tag={}:{}", to_string(tags.stream_id), *tags.through_tag);
     }
-  }
-  for (const ChangedOutcome& change : event.changed_outcomes) {
-    text += fmt::format(" tag={}:{}->{}", change.tag, to_string(change.previous_outcome),
-                        to_string(change.outcome));
   }
   if (event.error) {
     text += fmt::format(" error={}: {}", to_string(event.error->code), event.error->message);

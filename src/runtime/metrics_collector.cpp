@@ -33,11 +33,6 @@ void add_health(const HealthStatistics& source, FamilyBuilder& builder) {
                      source.storage_failing);
   builder.add_series("storage_faults_total", "Storage failures, hangs and reports of damage.",
                      source.storage_faults);
-  builder.add_series("unpromoted_attaches_total",
-                     "Attaches that were refused until `pullwire store promote` runs.",
-                     source.unpromoted_attaches);
-  builder.add_series("changed_outcomes_total", "Messages whose result a replay has changed.",
-                     source.changed_outcomes);
 }
 
 void add_totals(const SenderStatistics& source, FamilyBuilder& builder) {
@@ -47,9 +42,6 @@ void add_totals(const SenderStatistics& source, FamilyBuilder& builder) {
                      source.invalid_packets);
   builder.add_series("retransmitted_bytes_total", "Payload sent again.",
                      source.retransmitted_bytes);
-  builder.add_series("superseded_attaches_total",
-                     "Attaches that reached a store from before the latest promotion.",
-                     source.health.superseded_attaches);
 }
 
 void add_totals(const ReceiverStatistics& source, FamilyBuilder& builder) {
@@ -123,19 +115,6 @@ void add_peer(const std::string& name, const ConnectionStatistics& source, Famil
   builder.add_series("peer_reconnects_total", "Reconnects.", source.reconnects, labels);
 }
 
-void add_replay(const std::string& name, const ConnectionStatistics& source,
-                FamilyBuilder& builder) {
-  const MetricLabels labels = {{"peer", name}};
-  builder.add_series("peer_retained_messages", "Finished messages that are kept for a replay.",
-                     source.retained_messages, labels);
-  builder.add_series("peer_retained_bytes", "The size of the retained messages.",
-                     source.retained_bytes, labels);
-  builder.add_series("peer_replay_window_seconds", "How far back a replay can reach.",
-                     convert_to_seconds(source.replay_window), labels);
-  builder.add_series("peer_replay_pending_messages", "Messages that a replay has yet to finish.",
-                     source.replay_pending_messages, labels);
-}
-
 void add_path(const std::string& name, const PathStatistics& path, bool is_sender,
               FamilyBuilder& builder) {
   const MetricLabels labels = {{"peer", name}, {"path", std::to_string(path.index)}};
@@ -169,13 +148,11 @@ void merge_connection(ConnectionStatistics& total, ConnectionStatistics source) 
     std::swap(total, source);
   }
   total.connected = total.connected || source.connected;
-  total.replay_window = std::min(total.replay_window, source.replay_window);
   for (const auto field :
        {&ConnectionStatistics::buffered_bytes, &ConnectionStatistics::pending_messages,
         &ConnectionStatistics::pending_bytes, &ConnectionStatistics::delivered_messages,
         &ConnectionStatistics::rejected_messages, &ConnectionStatistics::delivered_bytes,
-        &ConnectionStatistics::reconnects, &ConnectionStatistics::retained_messages,
-        &ConnectionStatistics::retained_bytes, &ConnectionStatistics::replay_pending_messages}) {
+        &ConnectionStatistics::reconnects}) {
     total.*field += source.*field;
   }
 }
@@ -219,9 +196,6 @@ std::vector<MetricFamily> MetricsCollector::build_families(Statistics statistics
                      static_cast<double>(merge_unlisted_peers(peers)));
   for (const auto& [name, peer] : peers) {
     add_peer(name, peer, builder);
-    if (kIsSender) {
-      add_replay(name, peer, builder);
-    }
     for (const PathStatistics& path : peer.paths) {
       add_path(name, path, kIsSender, builder);
     }

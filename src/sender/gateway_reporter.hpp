@@ -18,11 +18,9 @@ class GatewayReporter {
  public:
   using Connections = std::span<const std::unique_ptr<SenderConnection>>;
 
-  GatewayReporter(const SenderContext& context, const OutboxScheduler& outbox,
+  GatewayReporter(const OutboxScheduler& outbox,
                   std::function<std::int64_t()> read_certificate_expiry)
-      : context_(context),
-        outbox_(outbox),
-        read_certificate_expiry_(std::move(read_certificate_expiry)) {}
+      : outbox_(outbox), read_certificate_expiry_(std::move(read_certificate_expiry)) {}
 
   /// Gives the reports that are due to the attached connections. Call it in a full poll, before the
   /// sessions transmit. With `is_final`, all are due.
@@ -33,19 +31,14 @@ class GatewayReporter {
     GatewayReport sent_report;
     Instant check_time = Instant::min();
     Instant repeat_time = Instant::min();
-    bool may_have_replay_progress = false;
   };
 
-  bool detect_replay_progress(Connections connections);
   GatewayReport make_report(Instant now, Connections connections, SenderConnection& carrier) const;
 
-  const SenderContext& context_;
   const OutboxScheduler& outbox_;
   std::function<std::int64_t()> read_certificate_expiry_;
   /// By store id.
   std::map<UniqueId, StoreState> stores_;
-  /// Changes when a connection has followed a promotion, or has finished its replay.
-  std::uint64_t replay_checksum_ = 0;
 };
 
 }  // namespace pullwire

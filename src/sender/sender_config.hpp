@@ -29,8 +29,6 @@ struct SenderConfig {
   /// See SenderOptions::increasing_tags.
   bool has_increasing_tags = true;
   std::uint64_t max_outbox_size = Outbox().max_size;
-  /// See Outbox::retention. 0 unless the outbox is durable.
-  Duration retention{};
   /// Optional.
   AuditSink* audit = nullptr;
   /// The clock of `SendOptions::expires_at`.

@@ -11,9 +11,7 @@
 #include "sender/handshake_queue.hpp"
 #include "sender/handshake_slots.hpp"
 #include "sender/messages/outbox_writer.hpp"
-#include "sender/messages/retention_tracker.hpp"
 #include "sender/poll_schedule.hpp"
-#include "sender/replay/connection_generation.hpp"
 #include "sender/sender_config.hpp"
 #include "store/outbox/outbox_clock.hpp"
 
@@ -55,13 +53,11 @@ struct SenderContext {
   /// The `log_id` of an outbox in memory is `instance_id`.
   OutboxIdentity outbox_identity;
   OutboxClock outbox_clock;
-  RetentionTracker retention;
   bool has_increasing_tags = true;
   /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;
   /// The streams that the outbox had at its opening, of all connections.
   std::set<StreamId> recovered_stream_ids;
-  HighestGenerations highest_generations;
 
   /// By `Route::socket_index`; null where there is none.
   std::array<std::shared_ptr<UplinkState>, kMaxPathCount> uplinks;
@@ -87,8 +83,6 @@ struct SenderContext {
   /// Null if all addresses are numeric and no group has lanes.
   AddressResolver* resolver = nullptr;
   bool is_closed = false;
-  /// Whether a reopened message has been finished since the runtime last asked.
-  bool has_replay_progress = false;
   /// Whether one is open. Until then, nothing is held back for the high class.
   bool has_urgent_lane = false;
   /// Whether a connection is diagnostic. Paths then search for their MTU without carrying data.

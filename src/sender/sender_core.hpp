@@ -95,8 +95,6 @@ class SenderCore {
   /// Appends to `output`.
   void take_completions(std::vector<Completion::Data>& output);
   void take_events(std::vector<Event>& output);
-  /// Returns, once, whether a reopened message has been finished. That gives no completion.
-  bool take_replay_progress();
   /// The application has received every event that `take_events` has returned.
   void mark_reports_seen();
   /// Acknowledges the `receipts_lost` and `outbox_behind` events that were marked as seen.

@@ -14,11 +14,6 @@ enum class ReportType : std::uint64_t {
   version = 5,
   certificate_expiry_time = 6,
   final_report = 7,
-  retained_message_count = 8,
-  retained_byte_count = 9,
-  replay_window = 10,
-  replay_message_count = 11,
-  store_generation = 12,
 };
 
 constexpr std::size_t kMaxVersionSize = 32;
@@ -32,10 +27,6 @@ std::optional<std::uint64_t> omit_zero(std::uint64_t value) {
 
 std::uint64_t read_clamped(ByteReader& reader, std::uint64_t maximum) {
   return std::min(reader.read_varint(), maximum);
-}
-
-Duration read_age(ByteReader& reader) {
-  return std::chrono::milliseconds(read_clamped(reader, kMaxBacklogAge / 1ms));
 }
 
 }  // namespace
@@ -52,13 +43,6 @@ std::vector<std::byte> encode_gateway_report(const GatewayReport& report) {
   writer.add_parameter(ReportType::certificate_expiry_time,
                        omit_zero(report.certificate_expiry_time));
   writer.add_flag(ReportType::final_report, report.is_final);
-  writer.add_parameter(ReportType::retained_message_count,
-                       omit_zero(report.retained_message_count));
-  writer.add_parameter(ReportType::retained_byte_count, omit_zero(report.retained_byte_count));
-  writer.add_parameter(ReportType::replay_window,
-                       omit_zero(to_microseconds(report.replay_window) / 1000));
-  writer.add_parameter(ReportType::replay_message_count, omit_zero(report.replay_message_count));
-  writer.add_parameter(ReportType::store_generation, omit_zero(report.store_generation));
   return writer.take_bytes();
 }
 
@@ -74,7 +58,7 @@ std::optional<GatewayReport> decode_gateway_report(std::span<const std::byte> by
         report.pending_byte_count = read_clamped(value, kMaxBacklogCount);
         break;
       case ReportType::oldest_age:
-        report.oldest_age = read_age(value);
+        report.oldest_age = std::chrono::milliseconds(read_clamped(value, kMaxBacklogAge / 1ms));
         break;
       case ReportType::last_stored_tag:
         report.last_stored_tag = value.read_varint();
@@ -87,21 +71,6 @@ std::optional<GatewayReport> decode_gateway_report(std::span<const std::byte> by
         break;
       case ReportType::final_report:
         report.is_final = true;
-        break;
-      case ReportType::retained_message_count:
-        report.retained_message_count = read_clamped(value, kMaxBacklogCount);
-        break;
-      case ReportType::retained_byte_count:
-        report.retained_byte_count = read_clamped(value, kMaxBacklogCount);
-        break;
-      case ReportType::replay_window:
-        report.replay_window = read_age(value);
-        break;
-      case ReportType::replay_message_count:
-        report.replay_message_count = read_clamped(value, kMaxBacklogCount);
-        break;
-      case ReportType::store_generation:
-        report.store_generation = value.read_varint();
         break;
     }
   });

@@ -31,13 +31,6 @@ struct GatewayReport {
   std::uint64_t certificate_expiry_time = 0;
   /// Whether the sender is closing.
   bool is_final = false;
-  /// The sums and the minima of the connections' statistics.
-  std::uint64_t retained_message_count = 0;
-  std::uint64_t retained_byte_count = 0;
-  /// Whole milliseconds on the wire.
-  Duration replay_window{};
-  std::uint64_t replay_message_count = 0;
-  std::uint64_t store_generation = 0;
   bool operator==(const GatewayReport&) const = default;
 };
 

@@ -163,18 +163,6 @@ TEST_F(SqlCheckerTest, FindsARowThatOnlyAnEarlierReadHas) {
   EXPECT_EQ(count_violations(), (Counts{{"lost_after_delivery", 6}}));
 }
 
-TEST_F(SqlCheckerTest, FindsARowThatWasCommittedBeforeAnEarlierMessage) {
-  add_ledger_read(1000 * kMs, {1, 1, 1, 1, 1, 1});
-  // Each of the two connections has three messages, and the first record has no row.
-  const std::array<std::uint32_t, 6> ranks{4, 5, 6, 1, 2, 3};
-  for (std::size_t position = 0; position < ranks.size(); ++position) {
-    records.ledger_counts[position + 1].commit_rank = ranks[position];
-  }
-  EXPECT_THAT(count_violations(), IsEmpty());
-  records.ledger_counts[1].commit_rank = 7;
-  EXPECT_EQ(count_violations(), (Counts{{"applied_out_of_order", 2}}));
-}
-
 TEST_F(SqlCheckerTest, RunIsInvalidWithoutAReadAfterTheDeliveries) {
   EXPECT_THAT(check_run().invalid_reasons, ElementsAre(HasSubstr("delivery of 6 messages")));
   EXPECT_THAT(count_violations(), IsEmpty());

@@ -56,23 +56,3 @@ tests:
         exp_alerts:
           - exp_labels: {instance: ops, severity: ticket}
             exp_annotations: {summary: "ops cannot read the state of the fleet"}
-  - interval: 1m
-    input_series:
-      - {series: pullwire_fleet_promotion_pending_gateways, values: 0 9+0x5 0+0x14}
-      - {series: pullwire_fleet_replay_pending_messages, values: 0+0x5 50+0x9 0+0x5}
-      - {series: 'pullwire_fleet_gateway_replay_window_seconds{gateway="hub"}', values: 90+0x20}
-      - {series: 'pullwire_fleet_gateway_replay_window_seconds{gateway="till"}', values: 3600+0x20}
-    alert_rule_test:
-      - {alertname: PullwireReplayIncomplete, eval_time: 9m, exp_alerts: []}
-      - {alertname: PullwireReplayIncomplete, eval_time: 18m, exp_alerts: []}
-      - alertname: PullwireReplayIncomplete
-        eval_time: 12m
-        exp_alerts:
-          - exp_labels: {severity: ticket}
-            exp_annotations:
-              summary: "A replay is incomplete; `pullwire fleet --wait-for-replay 0s` lists the gateways"
-      - alertname: PullwireReplayWindowShort
-        eval_time: 12m
-        exp_alerts:
-          - exp_labels: {gateway: hub, severity: ticket}
-            exp_annotations: {summary: "hub can replay only 1m 30s"}

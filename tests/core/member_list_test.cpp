@@ -76,9 +76,7 @@ TEST(MemberListCache, IgnoresADamagedRowAndAReadThatAnotherHasOvertaken) {
 
 TEST(GatewayReport, DecoderBoundsEveryClaim) {
   const GatewayReport extreme{
-      UINT64_MAX, UINT64_MAX, Duration::max(), UINT64_MAX, std::string(100, 'v'),
-      UINT64_MAX, true,       UINT64_MAX,      UINT64_MAX, Duration::max(),
-      UINT64_MAX, UINT64_MAX};
+      UINT64_MAX, UINT64_MAX, Duration::max(), UINT64_MAX, std::string(100, 'v'), UINT64_MAX, true};
   const std::vector<std::byte> bytes = encode_gateway_report(extreme);
   EXPECT_LE(bytes.size(), kMaxGatewayReportSize);
   const GatewayReport expected{kMaxBacklogCount,
@@ -87,12 +85,7 @@ TEST(GatewayReport, DecoderBoundsEveryClaim) {
                                UINT64_MAX,
                                std::string(32, 'v'),
                                Duration::max() / 1s,
-                               true,
-                               kMaxBacklogCount,
-                               kMaxBacklogCount,
-                               kMaxBacklogAge,
-                               kMaxBacklogCount,
-                               UINT64_MAX};
+                               true};
   EXPECT_TRUE(decode_gateway_report(bytes) == expected);
   EXPECT_FALSE(decode_gateway_report(std::span(bytes).first(bytes.size() - 1)));
 }

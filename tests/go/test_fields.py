@@ -19,7 +19,6 @@ OMITTED_NAMES = {
         pullwire_sql_driver.reports_warnings""",
     "payloads are copied": """pullwire_send_options.release_payload
         pullwire_send_options.release_context""",
-    "a promotion always has a mode": "PULLWIRE_PROMOTION_NONE",
     "an id is converted as a whole": "pullwire_id.bytes",
 }
 

@@ -234,19 +234,6 @@ TEST_F(LabTest, ReportsTheRowsThatALaggingReplicaLost) {
   EXPECT_LT(summary["violations_by_kind"]["lost_after_delivery"], summary["messages"]["delivered"]);
 }
 
-// The events of scenarios/site-loss.toml. The replica has no row of the first 1.5 s.
-TEST_F(LabTest, ReplayRestoresTheRowsThatALaggingReplicaLost) {
-  const nlohmann::json summary = run_without_violation(add_postgres_group(
-      {"--direct", "--set", "retention_s=3600", "--set", "aggregators.lanes=4", "--set",
-       "aggregators.replica='asynchronous'", "--set", "aggregators.replica_lag_s=2", "--set",
-       "duration_s=3", "--set", R"(events=[
-      {at_s=1.5, for_s=0.1, kind="promote_replica"},
-      {at_s=2.0, for_s=0.5, kind="kill_gateways", fraction=0.3},
-      {at_s=2.2, for_s=0.5, kind="kill_aggregator", aggregator=1}])"}));
-  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
-  EXPECT_THAT(get_directory().read_file("processes.log"), HasSubstr("replay_started"));
-}
-
 TEST_F(LabTest, StoppedAggregatorSettlesItsMessagesBeforeItRestarts) {
   const nlohmann::json summary = run_without_violation(
       {"--direct", "--set", "durable=true", "--set", "aggregators.consume_delay_ms=300", "--set",

@@ -194,7 +194,7 @@ TEST_F(OutboxTest, OpensOnAFullDiskAndResumesWhenSpaceReturns) {
   disk_.set_faults({.capacity = disk_.get_used_bytes()});
   const OpenedOutbox outbox = require_value(open_outbox());
   const Records records{{"agg", make_message(2, 40'000)}};
-  EXPECT_THAT(outbox.store->commit_records(records), fails_with(ErrorCode::storage, "No space"));
+  EXPECT_THAT(outbox.store->commit_records(records), fails_with(ErrorCode::storage, "no space"));
   disk_.set_faults({});
   require_success(outbox.store->commit_records(records));
   disk_.lose_power();

@@ -26,13 +26,12 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
     store_.reset();
     OpenedOutbox outbox = require_value(open_directory_outbox(
         disk_, random_, "/outbox", {.min_checkpoint_offset = 64_KiB, .retained_file_size = 128_KiB},
-        32_KiB, choose_retention_limits(retention_, max_outbox_size_)));
+        32_KiB));
     store_ = std::move(outbox.store);
     core_ =
         std::make_unique<SenderCore>(SenderConfig{.max_message_size = kSendBuffer,
                                                   .recovered_outbox = outbox.recovered,
                                                   .max_outbox_size = max_outbox_size_,
-                                                  .retention = retention_,
                                                   .read_wall_clock = [this] { return wall_time_; },
                                                   .start_time = now_ - opening_time_,
                                                   .start_wall_time = wall_time_ - opening_time_},
@@ -129,7 +128,6 @@ class OutboxSchedulerTest : public ::testing::Test, private ClientHandshakeFacto
   WallTime wall_time_ = kWallTime;
   Duration opening_time_{};
   std::uint64_t max_outbox_size_ = 1024_MiB;
-  Duration retention_{};
   std::unique_ptr<OutboxStore> store_;
   std::unique_ptr<SenderCore> core_;
 
@@ -673,23 +671,6 @@ TEST_F(BacklogStatisticsTest, CoverANameThatIsNotConnected) {
   ASSERT_TRUE(core_->get_outbox().remove_entries(now_, "agg0", 12));
   execute_requests();
   expect_backlog(8, 80_KiB, 5s);
-}
-
-TEST_F(OutboxSchedulerTest, RemovalDeletesRetainedMessagesAndEndsTheirReplay) {
-  retention_ = 1h;
-  start_sender();
-  store_messages(10, 100);
-  drain_outbox();
-  require_success(store_->commit_records({{{"agg0", StoredReopen{make_interval_set({6, 10})}}}}));
-  start_sender(0);
-  EXPECT_EQ(core_->get_statistics(now_).connections.at(0).retained_messages, 10U);
-  ASSERT_TRUE(core_->get_outbox().remove_entries(now_, "agg0", 8));
-  execute_requests();
-  start_sender(0);
-  const RecoveredConnection& connection = core_->get_outbox().get_unconnected().at("agg0");
-  EXPECT_EQ(connection.retention.sequences, make_interval_set({8, 10}));
-  EXPECT_EQ(connection.pending_messages, make_interval_set({8, 10}));
-  EXPECT_THAT(connection.cancellations, IsEmpty());
 }
 
 TEST_F(BacklogStatisticsTest, StepsOfTheWallClockDuringARunChangeNoAge) {

@@ -94,19 +94,5 @@ TEST(PosixFile, AllocatedRangeNeedsNoFreeSpace) {
   is_disk_full = false;
 }
 
-TEST(PosixFile, FullDiskIsASpaceErrorAndAShortFileIsNot) {
-  const TemporaryDirectory directory;
-  const auto file =
-      require_value(require_value(get_posix_file_system().open_directory(
-                                      directory.get_path(), DirectoryAccess::exclusive))
-                        ->create_file("file"));
-  is_disk_full = true;
-  const Status status = file->allocate_to(64_KiB);
-  is_disk_full = false;
-  EXPECT_TRUE(!status && is_space_error(status.error()));
-  std::array<std::byte, 1> output{};
-  EXPECT_FALSE(is_space_error(file->read_bytes(0, output).error()));
-}
-
 }  // namespace
 }  // namespace pullwire

@@ -249,9 +249,7 @@ class FleetCommandTest(FleetCase):
         member = self.open_member("agg")
         member.receiver.pause()
         addresses = member.receiver.get_addresses()
-        offline = self.open_sender(
-            outbox=self.directory / "outbox", outbox_name="till\x1b[2J", outbox_retention=60
-        )
+        offline = self.open_sender(outbox=self.directory / "outbox", outbox_name="till\x1b[2J")
         connection = offline.connect("agg", addresses)
         wait_until(lambda: offline.get_statistics().connections[0].connected)
         for tag in (41, 42):

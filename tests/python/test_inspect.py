@@ -83,19 +83,3 @@ class InspectTest(EndpointCase):
         self.assertIs(entries[0].cancellation, pullwire.Cancellation.EXPIRED)
         self.assertEqual(self.export_states("out"), ["pending", "pending"])
         self.assertEqual(self.export_cancellations(), ["expired", None])
-
-    def test_retained_messages_are_listed_after_their_acknowledgement(self) -> None:
-        sender = self.open_sender(outbox=self.directory / "retaining", outbox_retention=3600)
-        sender.connect("agg", [self.address]).send(b"payload", tag=7)
-        self.sender.close(TIMEOUT)
-        self.receive_message(self.open_receiver()).consume()
-        self.take_completions(sender)
-        sender.close(TIMEOUT)
-        [row] = parse_records(self.run_command("inspect", "--export", "--json", "retaining").stdout)
-        self.assertEqual(
-            (row["state"], row["tag"], row["retained_outcome"]), ("retained", 7, "delivered")
-        )
-        [summary] = parse_records(self.run_command("inspect", "--json", "retaining").stdout)
-        self.assertEqual(summary["peers"][0]["retained_messages"], 1)
-        self.assertGreater(summary["peers"][0]["retained_bytes"], 0)
-        self.assertIn("1 retained", self.run_command("inspect", "retaining").stdout)

@@ -17,8 +17,8 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(CredentialPem), 128U);
   EXPECT_EQ(sizeof(Credentials), 16U);
   EXPECT_EQ(sizeof(GroupOptions), 72U);
-  EXPECT_EQ(sizeof(Outbox), 96U);
   EXPECT_EQ(sizeof(Group), 80U);
+  EXPECT_EQ(sizeof(Outbox), 88U);
   EXPECT_EQ(sizeof(OutboxEntry), 192U);
   EXPECT_EQ(sizeof(ConnectionKey), 96U);
   EXPECT_EQ(sizeof(Ownership), 32U);
@@ -30,13 +30,13 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(GroupMember), 64U);
   EXPECT_EQ(sizeof(MemberOptions), 64U);
   EXPECT_EQ(sizeof(MemberStatus), 120U);
-  EXPECT_EQ(sizeof(GatewayStatus), 264U);
+  EXPECT_EQ(sizeof(GatewayStatus), 216U);
   EXPECT_EQ(sizeof(ReceiverOptions), 376U);
   EXPECT_EQ(sizeof(Message), 24U);
   EXPECT_EQ(sizeof(Receiver), 8U);
   EXPECT_EQ(sizeof(Error), 40U);
   EXPECT_EQ(sizeof(Uplink), 72U);
-  EXPECT_EQ(sizeof(SenderOptions), 280U);
+  EXPECT_EQ(sizeof(SenderOptions), 272U);
   EXPECT_EQ(sizeof(ReceiverAddress), 56U);
   EXPECT_EQ(sizeof(ConnectOptions), 96U);
   EXPECT_EQ(sizeof(SendOptions), 96U);
@@ -45,11 +45,11 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(Connection), 24U);
   EXPECT_EQ(sizeof(Sender), 16U);
   EXPECT_EQ(sizeof(PathStatistics), 136U);
-  EXPECT_EQ(sizeof(ConnectionStatistics), 224U);
+  EXPECT_EQ(sizeof(ConnectionStatistics), 184U);
   EXPECT_EQ(sizeof(CreditStatistics), 56U);
-  EXPECT_EQ(sizeof(HealthStatistics), 56U);
-  EXPECT_EQ(sizeof(SenderStatistics), 112U);
-  EXPECT_EQ(sizeof(ReceiverStatistics), 288U);
+  EXPECT_EQ(sizeof(HealthStatistics), 32U);
+  EXPECT_EQ(sizeof(SenderStatistics), 88U);
+  EXPECT_EQ(sizeof(ReceiverStatistics), 264U);
   EXPECT_EQ(sizeof(TestNetwork), 40U);
   EXPECT_EQ(sizeof(TestPair), 56U);
   EXPECT_EQ(sizeof(Header), 72U);
@@ -57,8 +57,7 @@ TEST(AbiTest, PublicTypesKeepTheirSizes) {
   EXPECT_EQ(sizeof(SharedPayload), 32U);
   EXPECT_EQ(sizeof(StreamRange), 32U);
   EXPECT_EQ(sizeof(SettledTags), 56U);
-  EXPECT_EQ(sizeof(ChangedOutcome), 112U);
-  EXPECT_EQ(sizeof(Event), 200U);
+  EXPECT_EQ(sizeof(Event), 176U);
 }
 
 }  // namespace

@@ -32,11 +32,6 @@ INSTANTIATE_TEST_SUITE_P(Lanes, QuickSeedsTest,
                                         kSeedsPerTest),
                          testing::PrintToStringParamName());
 
-INSTANTIATE_TEST_SUITE_P(Replays, QuickSeedsTest,
-                         testing::Range(kFirstReplaySeed, kFirstReplaySeed + 12 * kSeedsPerTest,
-                                        kSeedsPerTest),
-                         testing::PrintToStringParamName());
-
 INSTANTIATE_TEST_SUITE_P(Priorities, QuickSeedsTest,
                          testing::Values(kFirstPrioritySeed, kFirstPrioritySeed + kSeedsPerTest,
                                          kFirstLaneSeed + kFirstPrioritySeed,

@@ -15,7 +15,7 @@ import sys
 import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
@@ -33,9 +33,6 @@ class Bug:
     test: str | None = None
     test_program: str = "sim_tests"
     is_sample: bool = False
-    # The first of the random seeds, which selects the kind of world. With `test`, another value
-    # than 1 requires that both catch the bug.
-    first_seed: int = 1
 
     def get_program(self) -> str:
         return self.test_program if self.test else SEED_PROGRAM
@@ -52,11 +49,6 @@ def load_bugs(names: list[str], is_sample: bool) -> dict[str, Bug]:
     if unknown_names := set(names) - set(tables):
         sys.exit(f"planted_bugs.toml has no bug named {min(unknown_names)}")
     bugs = {name: Bug(**tables[name]) for name in names or tables}
-    bugs |= {
-        f"{name} (seeds)": replace(bug, test=None)
-        for name, bug in bugs.items()
-        if bug.test and bug.first_seed != 1
-    }
     return {name: bug for name, bug in bugs.items() if bug.is_sample or not is_sample}
 
 
@@ -84,14 +76,12 @@ def build_program(build_directory: Path, bug: Bug, output_directory: Path) -> Pa
     return program
 
 
-def find_failure(
-    program: Path, test: str | None, first_seed: int, seed_count: int, job_count: int
-) -> str | None:
+def find_failure(program: Path, test: str | None, seed_count: int, job_count: int) -> str | None:
     """Return the first failing test that matches `test`, or without one the first failing seed."""
     if test:
         command = [str(program), f"--gtest_filter={test}", "--gtest_fail_fast"]
     else:
-        command = [str(program), "faults", "--max-failures=1", f"--first-seed={first_seed}"]
+        command = [str(program), "faults", "--max-failures=1"]
         command += [f"--count={seed_count}", f"--jobs={job_count}"]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 0:
@@ -105,7 +95,7 @@ def find_failure(
 def plant_bug(build_directory: Path, seed_count: int, bug: Bug) -> str | None:
     with tempfile.TemporaryDirectory() as directory:
         program = build_program(build_directory, bug, Path(directory))
-        return find_failure(program, bug.test, bug.first_seed, seed_count, job_count=1)
+        return find_failure(program, bug.test, seed_count, job_count=1)
 
 
 def main() -> int:
@@ -118,12 +108,12 @@ def main() -> int:
     arguments = parser.parse_args()
     bugs = load_bugs(arguments.names, arguments.sample)
     build_directory = arguments.build.resolve()
-    checks = {(bug.get_program(), bug.test, bug.first_seed) for bug in bugs.values()}
+    checks = {(bug.get_program(), bug.test) for bug in bugs.values()}
     build = ["ninja", "-C", str(build_directory), f"-j{arguments.jobs}"]
-    subprocess.run([*build, *(check[0] for check in checks)], check=True, stdout=subprocess.DEVNULL)
-    for program, test, first_seed in checks:
+    subprocess.run([*build, *(name for name, _ in checks)], check=True, stdout=subprocess.DEVNULL)
+    for program, test in checks:
         path = build_directory / "bin" / program
-        if failure := find_failure(path, test, first_seed, arguments.count, arguments.jobs):
+        if failure := find_failure(path, test, arguments.count, arguments.jobs):
             sys.exit(f"the unchanged build fails: {failure}")
 
     missed_count = 0

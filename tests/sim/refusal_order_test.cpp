@@ -1,11 +1,28 @@
 // A message that the library rejects holds back its successors until that verdict is stored.
-#include "tests/sim/replay_fixture.hpp"
+#include "tests/sim/clone_fixture.hpp"
 
 namespace pullwire::sim {
 namespace {
 
-class RefusalOrderTest : public ReplayTest {
+class RefusalOrderTest : public CloneTest {
  protected:
+  RefusalOrderTest() {
+    config_.has_clone_host = false;
+    config_.scenario.gateways.resize(1);
+    config_.has_one_database = true;
+  }
+
+  /// Returns the commit time of each consumed message, in send order.
+  std::vector<Duration> list_commit_times() const {
+    std::vector<Duration> times;
+    for (const MessageHistory& message : get_messages()) {
+      if (message.stored_verdict == Verdict::consumed) {
+        times.push_back(message.first_settled_time.value());
+      }
+    }
+    return times;
+  }
+
   /// Lets the receiver's own writes wait, while its application's transactions commit. The next
   /// receiver then has only what those have stored.
   void expect_order_after_a_crash() {
@@ -15,8 +32,8 @@ class RefusalOrderTest : public ReplayTest {
     get_receiver().access_behavior() = {};
     world_->start_receiver(kPrimary);
     world_->finish_work(20s);
-    EXPECT_EQ(list_applied_tags().size(), get_messages().size());
-    EXPECT_TRUE(std::ranges::is_sorted(list_applied_tags()));
+    EXPECT_EQ(list_commit_times().size(), get_messages().size());
+    EXPECT_TRUE(std::ranges::is_sorted(list_commit_times()));
   }
 };
 
@@ -25,7 +42,8 @@ TEST_F(RefusalOrderTest, MessageWithAnUnknownHeaderIsNotAppliedAfterItsSuccessor
   // Every second start knows the header.
   world_->kill_receiver(kPrimary);
   world_->start_receiver(kPrimary);
-  send_unreplicated_messages(1);
+  send_messages(kOriginal, 1, 100);
+  world_->finish_work(10s);
   get_receiver().get_host().pause_store();
   get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
   send_messages(kOriginal, 1, 100);

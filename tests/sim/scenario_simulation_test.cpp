@@ -188,20 +188,6 @@ TEST(ScenarioSimulationTest, PromotionOfALaggingReplicaLosesTheCommitsWithinTheL
   EXPECT_EQ(run.violations.get_count(lab::ViolationKind::lost_after_delivery), lost_count);
 }
 
-TEST(ScenarioSimulationTest, ReplayRestoresTheCommitsThatALaggingReplicaLacks) {
-  const lab::CheckedRun run =
-      simulate_and_check(make_event("promote_replica"),
-                         {"durable=true", "retention_s=3600", "aggregators.group=true",
-                          "aggregators.lanes=4", "aggregators.store='postgres'",
-                          "aggregators.replica='asynchronous'", "aggregators.replica_lag_s=0.5"});
-  const auto is_replayed = [](const lab::MessageRow& row) {
-    return Duration(row.confirmed_ns) < 3s && row.handed_count > 1;
-  };
-  EXPECT_GT(std::ranges::count_if(run.messages, is_replayed), 100);
-  EXPECT_EQ(std::ranges::count(run.messages, 1, &lab::MessageRow::applied_count),
-            std::ssize(run.messages));
-}
-
 TEST(ScenarioSimulationTest, StopSettlesTheHeldMessagesThatAKillRepeats) {
   // The close takes longer than the event, so the restart has to wait for it.
   const auto count_repeats = [](std::string_view kind) {

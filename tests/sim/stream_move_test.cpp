@@ -2,7 +2,6 @@
 // outcome.
 #include "sender/messages/outbox_scheduler.hpp"
 #include "store/backends/directory_receipts.hpp"
-#include "store/receipts/store_generation.hpp"
 #include "tests/sim/revert_fixture.hpp"
 #include "tests/store/receipt_helpers.hpp"
 #include "wire/parameters.hpp"
@@ -302,130 +301,6 @@ TEST_P(MixedStreamTest, BatchReceiptProvesNoOtherHistoryToABackup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedStreamTest, testing::Values(true));
-
-class ReplayedMoveTest : public RevertTest {
- protected:
-  void restart_with_retention(Duration retention) {
-    run_before_snapshot([=](Deployment& deployment) {
-      deployment.sender.kill_process();
-      deployment.sender.set_retention(retention);
-      ASSERT_TRUE(deployment.sender.start_process());
-      deployment.run_for(5s);
-      deployment.send_messages(11, 1);
-      deployment.run_for(1s);
-    });
-  }
-
-  /// Returns the disk of the former primary.
-  lab::DiskImage promote_replica(const lab::DiskImage& replica) {
-    lab::DiskImage former = replace_store(*receiving_, replica);
-    edit_store(*receiving_, [&](ReceiptStore& store) {
-      require_value(promote_store(store, PromotionMode::replay, WallTime(++promotion_count_ * 1s)));
-    });
-    run_for(20s);
-    return former;
-  }
-
-  /// The former primary has tag 1000 under the id with which the replica has consumed tag 101.
-  /// Returns its disk from before the failback.
-  lab::DiskImage fail_back_after_a_revert(std::uint64_t count = 1) {
-    const lab::DiskImage replica = original_.receiver.get_disk().take_snapshot();
-    send_one_by_one(1000, count);
-    revert_sender();
-    lab::DiskImage former = promote_replica(replica);
-    send_one_by_one(101, count);
-    expect_delivered(101, count);
-    EXPECT_EQ(sending_->ids[101], original_.ids[1000]);
-    promote_replica(former);
-    return former;
-  }
-
-  /// Fails the test if two loss rows have the same sequence.
-  IntervalSet list_lost_sequences() {
-    IntervalSet lost;
-    edit_store(*receiving_, [&](ReceiptStore& store) {
-      for (const LostMessages& loss : require_value(list_losses(store))) {
-        EXPECT_FALSE(lost.find_first(loss.range.sequences));
-        lost.insert(loss.range.sequences);
-      }
-    });
-    return lost;
-  }
-
-  int promotion_count_ = 0;
-};
-
-TEST_P(ReplayedMoveTest, FailbackReplaysAMessageWhoseIdAnotherHasHad) {
-  restart_with_retention(1h);
-  fail_back_after_a_revert();
-  EXPECT_EQ(receiving_->flags[101].size(), 2U);
-  EXPECT_EQ(sending_->sender_events[EventKind::receipts_lost], 0U);
-}
-
-TEST_P(ReplayedMoveTest, FailbackListsTheMessagesWhoseReplayEndsAsUnknown) {
-  restart_with_retention(1h);
-  // The store keeps only samples of so many fingerprints.
-  fail_back_after_a_revert(100);
-  const IntervalSet lost = list_lost_sequences();
-  EXPECT_FALSE(lost.empty());
-  for (std::uint64_t tag = 101; tag <= 200; ++tag) {
-    EXPECT_EQ(receiving_->flags[tag].size(), lost.contains(sending_->ids[tag].sequence) ? 1U : 2U);
-  }
-}
-
-TEST_P(ReplayedMoveTest, EachPromotedCopyListsAFailedReplayOnce) {
-  restart_with_retention(1h);
-  const lab::DiskImage disk_without_losses = fail_back_after_a_revert(100);
-  const IntervalSet lost = list_lost_sequences();
-  ASSERT_FALSE(lost.empty());
-  promote_replica(receiving_->receiver.get_disk().take_snapshot());
-  EXPECT_EQ(list_lost_sequences(), lost);
-
-  sending_->sender.kill_process();
-  ASSERT_TRUE(sending_->sender.start_process());
-  run_for(5s);
-  promote_replica(disk_without_losses);
-  EXPECT_TRUE(lost.subtract(list_lost_sequences()).empty());
-}
-
-TEST_P(ReplayedMoveTest, FailbackReportsSuchAMessageIfItIsNotRetained) {
-  restart_with_retention(0s);
-  fail_back_after_a_revert();
-  EXPECT_EQ(sending_->sender_events[EventKind::receipts_lost], 1U);
-  edit_store(*receiving_, [](ReceiptStore& store) {
-    const std::vector<LostMessages> losses = require_value(list_losses(store));
-    ASSERT_EQ(losses.size(), 1U);
-    EXPECT_EQ(losses[0].range.sequences, SequenceRange(11, 12));
-    EXPECT_LT(losses[0].previous_tag, 101U);
-    EXPECT_EQ(losses[0].max_tag, 101U);
-  });
-}
-
-TEST_P(ReplayedMoveTest, ReplayRecordsTheLostMoveAgain) {
-  restart_with_retention(1h);
-  const lab::DiskImage replica = original_.receiver.get_disk().take_snapshot();
-  send_one_by_one(1000, 1);
-  revert_sender();
-  is_link_up_ = false;
-  send_one_by_one(101, 1);
-  const lab::DiskImage backup = sending_->sender.get_disk().take_snapshot();
-  is_link_up_ = true;
-  run_for(10s);
-  expect_delivered(101, 1);
-  restart_sender();
-  run_for(5s);
-
-  promote_replica(replica);
-  ASSERT_EQ(receiving_->flags[101].size(), 2U);
-  restore_outbox(*sending_, backup);
-  run_for(20s);
-  EXPECT_EQ(sending_->outcomes.at(101), Outcome::delivered);
-  EXPECT_EQ(receiving_->flags[101].size(), 2U);
-  EXPECT_EQ(receiving_->handed_ids[101].size(), 1U);
-  EXPECT_FALSE(receiving_->handed_ids[101].contains(sending_->ids[101]));
-}
-
-INSTANTIATE_TEST_SUITE_P(DurableOutbox, ReplayedMoveTest, testing::Values(true));
 
 using SharedBatchTest = RevertTest;
 

@@ -76,18 +76,6 @@ TEST_F(PostgresCopy, ADumpInAnotherDatabaseIsRefusedUntilTheCommandPromotesIt) {
   EXPECT_EQ(read_outcomes(get_connection_string("copy")), "0-1 consumed");
 }
 
-TEST_F(PostgresCopy, ADumpOfAStoreWithAGenerationNeedsAMode) {
-  require_value(postgres::promote_store({get_connection_string("ledger")}, PromotionMode::replay));
-  dump_ledger();
-  restore_into_new_database("copy");
-  const postgres::StoreOptions copy{get_connection_string("copy")};
-  EXPECT_THAT(postgres::promote_store(copy), fails_with(ErrorCode::store_mismatch, "--discard"));
-  EXPECT_THAT(open_store("copy"), is_refused_as_copy());
-  ASSERT_THAT(postgres::promote_store(copy, PromotionMode::discard), IsOk());
-  EXPECT_THAT(open_store("copy"), IsOk());
-  EXPECT_THAT(postgres::promote_store(copy), IsOk());
-}
-
 TEST_F(PostgresCopy, ADumpInAnotherClusterIsRefusedAlthoughItsDatabaseHasTheSameNameAndOid) {
   const PostgresBackend other;
   const std::string oid =
@@ -154,8 +142,15 @@ TEST_F(PostgresCopy, AStoreWithoutALocationGetsOneFromARoleWithOnlyRowPrivileges
 
 TEST_F(PostgresCopy, APromotedPhysicalReplicaNeedsNoCommand) {
   PostgresServer replica;
-  replica.follow_primary(backend_.server);
+  replica.stop_server();
+  const std::filesystem::path data_directory = replica.get_directory() / "data";
+  std::filesystem::remove_all(data_directory);
+  ASSERT_EQ(run_program(make_server_command({"pg_basebackup", "--no-sync", "--checkpoint=fast",
+                                             "--write-recovery-conf", "-D", data_directory, "-d",
+                                             backend_.server.get_connection_string()})),
+            0);
   backend_.server.stop_server();
+  replica.start_server();
   run_client({"psql", "-X", "-d", replica.get_connection_string(), "-c", "SELECT pg_promote()"});
   EXPECT_EQ(read_outcomes(replica.get_connection_string() + " dbname=ledger"), "0-1 consumed");
 }

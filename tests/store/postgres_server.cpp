@@ -63,19 +63,6 @@ void PostgresServer::start_server(const std::string& listen_address) {
   wait_until_ready(*server_, get_connection_string());
 }
 
-void PostgresServer::follow_primary(const PostgresServer& primary) {
-  stop_server();
-  std::filesystem::remove_all(get_directory() / "data");
-  ChildProcess backup(make_server_command({"pg_basebackup", "--no-sync", "--checkpoint=fast",
-                                           "--write-recovery-conf", "-D", "data", "-d",
-                                           primary.get_connection_string()}),
-                      get_directory() / "output");
-  if (backup.wait_for_exit() != 0) {
-    throw std::runtime_error("pg_basebackup failed: " + directory_.read_file("output"));
-  }
-  start_server();
-}
-
 std::string PostgresServer::start_pooler(const std::string& pool_mode) {
   std::ofstream(get_directory() / "pgbouncer.ini")
       << "[databases]\npostgres = " << get_connection_string()

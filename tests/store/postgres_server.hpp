@@ -29,8 +29,6 @@ class PostgresServer {
   void crash_server();
   /// Ends it with a checkpoint.
   void stop_server();
-  /// Replaces its data with that of `primary`, and restarts it as an asynchronous replica.
-  void follow_primary(const PostgresServer& primary);
   /// Starts PgBouncer in front of it, and returns that connection string.
   std::string start_pooler(const std::string& pool_mode = "session");
 

@@ -15,7 +15,7 @@ inline UniqueId draw_id() {
 
 /// Returns text such as "0-4 consumed, 4-5 rejected 7 bad".
 inline std::string describe_runs(std::span<const OutcomeRun> runs) {
-  constexpr std::array kNames{"consumed", "rejected", "forgotten", "cancelled"};
+  constexpr std::array kNames{"consumed", "rejected", "forgotten"};
   std::vector<std::string> parts;
   for (const OutcomeRun& run : runs) {
     parts.push_back(fmt::format("{}-{} {}", run.sequences.begin, run.sequences.end,
@@ -55,7 +55,7 @@ struct TestConnection {
   Result<AttachResult> try_attach(ReceiptStore& store, const AttachOperation& operation) {
     auto results = attach_connections(store, {&operation, 1});
     Result<AttachResult> result = results ? results->at(0) : results.error();
-    if (result && !result->refusal && !result->contest_mark) {
+    if (result && !result->contest_mark) {
       ownership = result->ownership;
     }
     return result;

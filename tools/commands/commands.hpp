@@ -17,8 +17,6 @@ std::unique_ptr<Command> create_bench_command();
 std::unique_ptr<Command> create_top_command();
 std::unique_ptr<Command> create_doctor_command();
 std::unique_ptr<Command> create_inspect_command();
-std::unique_ptr<Command> create_outbox_reset_generation_command();
-std::unique_ptr<Command> create_store_losses_command();
 std::unique_ptr<Command> create_store_promote_command();
 std::unique_ptr<Command> create_store_upgrade_command();
 std::unique_ptr<Command> create_group_list_command();

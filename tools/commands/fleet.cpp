@@ -10,14 +10,11 @@
 #include "common/errors.hpp"
 #include "common/metrics_server.hpp"
 #include "common/signals.hpp"
-#include "common/values.hpp"
-#include "runtime/os/system.hpp"
 
 namespace pullwire::tool {
 namespace {
 
-constexpr std::string_view kRow =
-    "{:<28} {:<7} {:>9} {:>8} {:>10} {:>12} {:>12} {:>8} {:>11} {:<8} {:<11} {}";
+constexpr std::string_view kRow = "{:<28} {:<7} {:>9} {:>8} {:>10} {:>12} {:>12} {:<8} {:<11} {}";
 
 Json describe_gateway(const GatewayStatus& status) {
   return {{"gateway", status.sender_name},
@@ -31,23 +28,7 @@ Json describe_gateway(const GatewayStatus& status) {
           {"last_contact_time", convert_time(status.last_contact_time)},
           {"receiver", status.receiver_name},
           {"version", status.version},
-          {"certificate_expiry_time", convert_time(status.certificate_expiry_time)},
-          {"retained_messages", status.retained_messages},
-          {"retained_bytes", status.retained_bytes},
-          {"replay_window_seconds", to_seconds(status.replay_window)},
-          {"replay_pending_messages", status.replay_pending_messages},
-          {"store_generation", status.store_generation},
-          {"promotion_pending", status.promotion_pending}};
-}
-
-std::string format_replay(const GatewayStatus& status) {
-  if (status.promotion_pending) {
-    return "not started";
-  }
-  if (status.replay_pending_messages != 0) {
-    return fmt::format("{} left", status.replay_pending_messages);
-  }
-  return status.store_generation != 0 ? "complete" : "-";
+          {"certificate_expiry_time", convert_time(status.certificate_expiry_time)}};
 }
 
 std::string format_gateway(const GatewayStatus& status, SystemTime now) {
@@ -57,10 +38,8 @@ std::string format_gateway(const GatewayStatus& status, SystemTime now) {
       kRow, status.sender_name, status.online ? "online" : "offline", format_age(status.lag),
       status.pending_messages, format_size(static_cast<double>(status.pending_bytes)),
       status.last_stored_tag ? fmt::to_string(*status.last_stored_tag) : "-",
-      format_age(now - status.last_contact_time) + " ago",
-      status.replay_window > 0s ? format_age(status.replay_window) : "-", format_replay(status),
-      status.version, expiry_time ? format_time(*expiry_time).substr(0, kDateSize) : "-",
-      status.outbox_name);
+      format_age(now - status.last_contact_time) + " ago", status.version,
+      expiry_time ? format_time(*expiry_time).substr(0, kDateSize) : "-", status.outbox_name);
 }
 
 class FleetCommand final : public Command {
@@ -71,8 +50,6 @@ class FleetCommand final : public Command {
                       "Delete the reports of a gateway that is closed for good");
     options.add_value("outbox", "NAME", outbox_name_, std::identity(),
                       "With --forget, delete only the report of this outbox");
-    options.add_value("wait_for_replay", "DURATION", replay_timeout_, parse_duration,
-                      "Wait this long at most for every replay, and list the incomplete ones");
     metrics_.add_options(options);
   }
 
@@ -80,18 +57,14 @@ class FleetCommand final : public Command {
     if (outbox_name_ && !forgotten_name_) {
       throw UsageError("--outbox needs --forget");
     }
-    const std::array modes = {forgotten_name_.has_value(), !metrics_.address.empty(),
-                              replay_timeout_.has_value()};
-    if (std::ranges::count(modes, true) > 1) {
-      throw UsageError("pass only one of --forget, --metrics and --wait-for-replay");
+    if (forgotten_name_ && !metrics_.address.empty()) {
+      throw UsageError("--forget cannot be combined with --metrics");
     }
     const std::shared_ptr<ReceiptStore> store = database_.open_store();
     if (forgotten_name_) {
       forget_reports(*store, *forgotten_name_, output);
     } else if (!metrics_.address.empty()) {
       serve_metrics(store, output);
-    } else if (replay_timeout_) {
-      wait_for_replay(*store, *replay_timeout_, output);
     } else {
       print_gateways(get_value(list_gateways(*store)), output);
     }
@@ -101,8 +74,7 @@ class FleetCommand final : public Command {
  private:
   static void print_gateways(const std::vector<GatewayStatus>& statuses, const Output& output) {
     output.print_text(fmt::format(kRow, "GATEWAY", "STATE", "BEHIND", "PENDING", "SIZE", "LAST TAG",
-                                  "CONTACT", "RETAINS", "REPLAY", "VERSION", "CERTIFICATE",
-                                  "OUTBOX"));
+                                  "CONTACT", "VERSION", "CERTIFICATE", "OUTBOX"));
     const SystemTime now = std::chrono::system_clock::now();
     for (const GatewayStatus& status : statuses) {
       if (output.options.is_json) {
@@ -110,29 +82,6 @@ class FleetCommand final : public Command {
       } else {
         output.print_text(format_gateway(status, now));
       }
-    }
-  }
-
-  static void wait_for_replay(ReceiptStore& store, Duration timeout, const Output& output) {
-    // Each iteration reads every report.
-    constexpr Duration kReadInterval = 500ms;
-    const Instant deadline = make_deadline(timeout);
-    while (true) {
-      std::vector<GatewayStatus> statuses = get_value(list_gateways(store));
-      const std::size_t complete_count =
-          std::erase_if(statuses, std::mem_fn(&GatewayStatus::is_replay_complete));
-      if (statuses.empty()) {
-        output.print_result(
-            {{"event", "replay_complete"}, {"outboxes", complete_count}},
-            fmt::format("all {} outboxes have finished their replay", complete_count));
-        return;
-      }
-      if (read_clock() >= deadline) {
-        print_gateways(statuses, output);
-        throw std::runtime_error(fmt::format("{} of {} outboxes have not finished their replay",
-                                             statuses.size(), statuses.size() + complete_count));
-      }
-      std::this_thread::sleep_for(std::min(kReadInterval, deadline - read_clock()));
     }
   }
 
@@ -158,7 +107,6 @@ class FleetCommand final : public Command {
   DatabaseSettings database_;
   std::optional<std::string> forgotten_name_;
   std::optional<std::string> outbox_name_;
-  std::optional<Duration> replay_timeout_;
   MetricsSettings metrics_;
 };
 

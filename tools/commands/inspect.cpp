@@ -28,8 +28,6 @@ struct ExportRow {
   std::uint32_t rejection_code = 0;
   std::string rejection_reason;
   Cancellation cancellation = Cancellation::none;
-  /// The latest outcome of a retained message.
-  std::optional<Outcome> retained_outcome;
 };
 
 constexpr std::string_view kCsvHeader =
@@ -64,9 +62,7 @@ void print_row(const ExportRow& row, const Output& output) {
                        {"tag", convert_tag(row.tag)},
                        {"rejection_code", row.rejection_code},
                        {"rejection_reason", row.rejection_reason},
-                       {"cancellation", convert_cancellation(row.cancellation)},
-                       {"retained_outcome",
-                        row.retained_outcome ? Json(to_string(*row.retained_outcome)) : Json()}},
+                       {"cancellation", convert_cancellation(row.cancellation)}},
                       fmt::format("{},{},{},{},{},{},{},{}", quote_csv(row.peer_name),
                                   to_string(row.stream_id), row.sequences.begin, row.sequences.end,
                                   row.state, row.tag ? fmt::to_string(*row.tag) : "",
@@ -106,38 +102,13 @@ std::vector<OutboxEntry> read_verified_entries(const std::filesystem::path& dire
   }
 }
 
-/// Returns whether the message has a row of the state `retained` or `replaying`, and no other.
-bool is_only_retained(const RecoveredConnection& connection, std::uint64_t sequence) {
-  return connection.retention.sequences.contains(sequence) &&
-         !std::ranges::binary_search(connection.outcomes, sequence, {}, &StoredOutcome::sequence);
-}
-
-void export_retained_rows(const OutboxInspection& outbox, const std::string& name,
-                          const Output& output) {
-  const RecoveredConnection& connection = outbox.recovered.connections.at(name);
-  check_status(
-      outbox.reader->visit_retained(name, [&](const MessageId& id, const StoredOutcome& outcome) {
-        if (is_only_retained(connection, id.sequence)) {
-          print_row({name, id.stream_id, SequenceRange{id.sequence, id.sequence + 1},
-                     connection.replayed_messages.contains(id.sequence) ? "replaying" : "retained",
-                     outcome.tag, outcome.rejection_code, outcome.rejection_reason,
-                     outcome.cancellation, outcome.outcome},
-                    output);
-        }
-      }));
-}
-
 void export_rows(const std::filesystem::path& directory, const OutboxInspection& outbox,
                  const Output& output) {
   std::shared_ptr<OutboxReader> reader = outbox.reader;
   for (const auto& [name, connection] : outbox.recovered.connections) {
-    export_retained_rows(outbox, name, output);
     for (std::uint64_t sequence = 0; sequence < connection.next_sequence;) {
       const auto entries = read_verified_entries(directory, reader, name, sequence);
       for (const OutboxEntry& entry : entries) {
-        if (is_only_retained(connection, entry.id.sequence)) {
-          continue;
-        }
         print_row({name, entry.id.stream_id,
                    SequenceRange{entry.id.sequence, entry.id.sequence + 1}, get_state_name(entry),
                    entry.tag, entry.rejection_code, entry.rejection_reason, entry.cancellation},
@@ -181,26 +152,6 @@ Json describe_log(std::string_view kind, const LogDescription& log, const Output
           {"peers", Json::array()}};
 }
 
-/// Prints the text form at once, and adds the fields of the JSON form to `peer`.
-void describe_retention(const RetentionSummary& retention, const OutboxClock& clock, Instant now,
-                        Json& peer, const Output& output) {
-  const std::uint64_t message_count = retention.sequences.count_values();
-  const std::uint64_t replayed_count = retention.replayed_messages.count_values();
-  const double oldest_seconds =
-      message_count == 0 ? 0
-                         : to_seconds(now - clock.convert_submit_time(now, retention.oldest_time));
-  peer["retained_messages"] = message_count;
-  peer["retained_bytes"] = retention.byte_count;
-  peer["oldest_retained_seconds"] = oldest_seconds;
-  peer["replay_pending_messages"] = replayed_count;
-  if (message_count != 0 || replayed_count != 0) {
-    output.print_text(fmt::format("    {} retained ({}), oldest {}, {} to be replayed",
-                                  message_count,
-                                  format_size(static_cast<double>(retention.byte_count)),
-                                  format_seconds(oldest_seconds), replayed_count));
-  }
-}
-
 void print_summary(const OutboxInspection& outbox, const Output& output) {
   Json record = describe_log("outbox", outbox.log, output);
   record["sender_name"] = outbox.names.sender_name;
@@ -213,14 +164,15 @@ void print_summary(const OutboxInspection& outbox, const Output& output) {
   const OutboxClock clock(outbox.recovered, now, std::chrono::system_clock::now());
   for (const auto& [name, connection] : outbox.recovered.connections) {
     const std::uint64_t pending_bytes = connection.backlog.byte_count;
-    const bool has_backlog = connection.pending_messages != connection.replayed_messages;
     // Earlier releases stored no submit times, and the first opening stores a substitute.
-    const bool is_age_unknown = has_backlog && connection.backlog.first_submit_time == 0 &&
+    const bool is_age_unknown = !connection.pending_messages.empty() &&
+                                connection.backlog.first_submit_time == 0 &&
                                 outbox.recovered.clock.legacy_submit_time == 0;
     const double oldest_seconds =
-        !has_backlog ? 0
-                     : to_seconds(now - clock.convert_submit_time(
-                                            now, connection.backlog.first_submit_time));
+        connection.pending_messages.empty()
+            ? 0
+            : to_seconds(now -
+                         clock.convert_submit_time(now, connection.backlog.first_submit_time));
     const std::string age_text =
         is_age_unknown ? ", age unknown" : ", oldest " + format_seconds(oldest_seconds);
     record["peers"].push_back(
@@ -230,12 +182,11 @@ void print_summary(const OutboxInspection& outbox, const Output& output) {
          {"oldest_unconfirmed_seconds", is_age_unknown ? Json() : Json(oldest_seconds)},
          {"unacknowledged_outcomes", connection.outcomes.size()},
          {"last_stored_tag", convert_tag(connection.last_stored_tag)}});
-    output.print_text(
-        fmt::format("  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}{}", name,
-                    connection.pending_messages.count_values(),
-                    format_size(static_cast<double>(pending_bytes)), connection.outcomes.size(),
-                    convert_tag(connection.last_stored_tag).dump(), has_backlog ? age_text : ""));
-    describe_retention(connection.retention, clock, now, record["peers"].back(), output);
+    output.print_text(fmt::format(
+        "  {}: {} pending ({}), {} unacknowledged outcomes, last tag {}{}", name,
+        connection.pending_messages.count_values(), format_size(static_cast<double>(pending_bytes)),
+        connection.outcomes.size(), convert_tag(connection.last_stored_tag).dump(),
+        connection.pending_messages.empty() ? "" : age_text));
   }
   output.print_result(record, "");
 }

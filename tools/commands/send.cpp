@@ -54,10 +54,6 @@ class SendCommand final : public Command {
                      "Keep sending the files that appear in the directories; needs --remove");
     options.add_path("outbox", settings_.sender.outbox,
                      "Keep messages in this directory, and resume those of an earlier run");
-    options.add_value("retention", "DURATION", settings_.sender.retention, parse_duration,
-                      "Keep finished messages in the outbox this long, for a replay (default 0s)");
-    options.add_value("max_retained_size", "SIZE", settings_.sender.max_retained_size, parse_size,
-                      "Bound on the messages that --retention keeps (default 32 GiB)");
     options.add_list("header", "[+]NAME=VALUE", settings_.headers, parse_header,
                      "A header for each file; with +, the receiver must know it; repeatable");
     options.add_value("priority", "CLASS", settings_.priority, parse_priority,
@@ -116,9 +112,6 @@ class SendCommand final : public Command {
     }
     if (!settings_.group_name.empty() && settings_.sender.outbox.empty()) {
       throw UsageError("--group needs --outbox, which keeps the member list and the files' order");
-    }
-    if (settings_.sender.retention > 0s && settings_.sender.outbox.empty()) {
-      throw UsageError("--retention needs --outbox, which keeps the finished messages");
     }
     if (settings_.is_watching && settings_.expire_after) {
       throw UsageError("--expire-after counts from the start, so it does not work with --watch");

@@ -68,10 +68,6 @@ Json describe_peer(const Scrape::value_type& entry, const PeerMetrics& previous,
           {"messages_per_second", peer.get_rate("delivered_messages_total")},
           {"bytes_per_second", peer.get_rate("delivered_bytes_total")},
           {"reconnects", peer.get_count("reconnects_total")},
-          {"retained_messages", peer.get_count("retained_messages")},
-          {"retained_bytes", peer.get_count("retained_bytes")},
-          {"replay_window_seconds", peer.get_gauge("replay_window_seconds")},
-          {"replay_pending_messages", peer.get_count("replay_pending_messages")},
           {"paths", paths}};
 }
 
@@ -91,15 +87,6 @@ std::vector<std::string> format_table(const Json& peers) {
     if (const std::string receiver_name = peer["receiver"];
         !receiver_name.empty() && peer["peer"] != receiver_name) {
       lines.push_back("  served by " + receiver_name);
-    }
-    if (peer["replay_window_seconds"] > 0) {
-      lines.push_back(fmt::format("  retains {} messages ({}), and can replay the last {}",
-                                  peer["retained_messages"].get<std::uint64_t>(),
-                                  format_size(peer["retained_bytes"]),
-                                  format_seconds(peer["replay_window_seconds"])));
-    }
-    if (const std::uint64_t count = peer["replay_pending_messages"]; count > 0) {
-      lines.push_back(fmt::format("  is replaying, with {} messages left", count));
     }
     for (const Json& path : peer["paths"]) {
       const std::string uplink = path["uplink"];

@@ -16,16 +16,13 @@ void DatabaseSettings::add_options(OptionSet& options) {
                     "A libpq connection string or URI, or sqlite:PATH");
 }
 
-bool DatabaseSettings::is_sqlite() const {
-  return text.starts_with(kSqlitePrefix);
-}
-
 std::shared_ptr<ReceiptStore> DatabaseSettings::open_store() const {
   if (text.empty()) {
     throw UsageError("pass --database with a libpq connection string or URI, or with sqlite:PATH");
   }
-  return get_value(is_sqlite() ? sqlite::open_existing_store(text.substr(kSqlitePrefix.size()))
-                               : postgres::open_existing_store({text}));
+  return get_value(text.starts_with(kSqlitePrefix)
+                       ? sqlite::open_existing_store(text.substr(kSqlitePrefix.size()))
+                       : postgres::open_existing_store({text}));
 }
 
 }  // namespace pullwire::tool

@@ -11,8 +11,6 @@ struct DatabaseSettings {
   /// Opens the shared receipt store. It neither creates nor upgrades one.
   std::shared_ptr<ReceiptStore> open_store() const;
 
-  bool is_sqlite() const;
-
   std::string text;
 };
 

@@ -102,12 +102,9 @@ void SenderSettings::add_options(OptionSet& options) {
 Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
                                    const Output& output) const {
   Outbox storage = outbox.empty() ? Outbox::in_memory() : Outbox::in_directory(outbox);
-  storage.max_size = get_max_pending_size(endpoint);
-  storage.retention = retention;
-  if (retention > 0s) {
-    // Retained messages take a quarter of `max_size`.
-    storage.max_size = std::max(storage.max_size, 4 * std::min(max_retained_size, UINT64_MAX / 8));
-  }
+  // Files wait where they are, so the outbox needs little more than what is being sent.
+  storage.max_size = 4 * std::max({connection.send_buffer, ConnectOptions().send_buffer,
+                                   endpoint.max_message_size});
   return get_value(Sender::open({.credentials = credentials,
                                  .uplinks = uplinks,
                                  .outbox = std::move(storage),
@@ -118,11 +115,6 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                                  .udp_only = endpoint.is_udp_only,
                                  .audit = endpoint.audit,
                                  .compression = compression}));
-}
-
-std::uint64_t SenderSettings::get_max_pending_size(const EndpointSettings& endpoint) const {
-  return 4 * std::max(
-                 {connection.send_buffer, ConnectOptions().send_buffer, endpoint.max_message_size});
 }
 
 ConnectOptions SenderSettings::make_connect_options(const EndpointSettings& endpoint) const {

@@ -46,17 +46,12 @@ struct SenderSettings {
   /// Uses an outbox in memory unless `outbox` is set.
   Sender open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
                      const Output& output) const;
-  /// Returns the bound on the pending messages in the outbox. Files wait where they are, so it is
-  /// little more than what is being sent.
-  std::uint64_t get_max_pending_size(const EndpointSettings& endpoint) const;
   /// Throws UsageError without `--to`.
   ConnectOptions make_connect_options(const EndpointSettings& endpoint) const;
 
   std::vector<Uplink> uplinks;
   ConnectOptions connection{.send_buffer = 0};
   std::filesystem::path outbox;
-  Duration retention{};
-  std::uint64_t max_retained_size = Outbox().max_size / 4;
   Compression compression = Compression::none;
 };
 

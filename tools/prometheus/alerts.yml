@@ -100,23 +100,3 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A message keeps failing at {{ $labels.instance }}; its log names the sender"
-      - alert: PullwirePromotionRequired
-        expr: >
-          increase(pullwire_sender_unpromoted_attaches_total[2m]) > 0
-          or increase(pullwire_receiver_unpromoted_attaches_total[2m]) > 0
-        for: 3m
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} waits for `pullwire store promote`"
-      - alert: PullwireStoreSuperseded
-        expr: increase(pullwire_sender_superseded_attaches_total[10m]) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "{{ $labels.instance }} reaches a database from before the latest promotion"
-      - alert: PullwireOutcomeChanged
-        expr: >
-          increase(pullwire_sender_changed_outcomes_total[1h]) > 0
-          or increase(pullwire_receiver_changed_outcomes_total[1h]) > 0
-        labels: {severity: page}
-        annotations:
-          summary: "A replay has changed an outcome at {{ $labels.instance }}; its log has the tag"

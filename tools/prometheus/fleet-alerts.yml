@@ -40,17 +40,3 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} cannot read the state of the fleet"
-      - alert: PullwireReplayIncomplete
-        expr: >
-          pullwire_fleet_promotion_pending_gateways + pullwire_fleet_replay_pending_messages > 0
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: "A replay is incomplete; `pullwire fleet --wait-for-replay 0s` lists the gateways"
-      # Set the threshold above the largest lag of the replica, and below the gateways' retention.
-      - alert: PullwireReplayWindowShort
-        expr: pullwire_fleet_gateway_replay_window_seconds < 120
-        for: 10m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.gateway }} can replay only {{ $value | humanizeDuration }}"

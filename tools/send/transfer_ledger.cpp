@@ -1,7 +1,6 @@
 #include "send/transfer_ledger.hpp"
 
 #include "files/reserved_headers.hpp"
-#include "store/outbox/outbox_store.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -47,7 +46,6 @@ void Transfer::set_failure(std::string_view new_outcome, std::string_view new_re
 void TransferLedger::add_part(const std::shared_ptr<Transfer>& transfer, const MessageId& id,
                               std::uint64_t data_size, bool is_last) {
   parts_[id.sequence] = {transfer, id, data_size, is_last};
-  pending_size_ += std::max(data_size, kMinMessageCharge);
   ++transfer->pending_count;
   transfer->size += data_size;
 }
@@ -61,7 +59,6 @@ void TransferLedger::close_transfer(Transfer& transfer) {
 
 void TransferLedger::handle_completion(Completion completion) {
   const auto node = parts_.extract(completion.id().sequence);
-  pending_size_ -= node ? std::max(node.mapped().data_size, kMinMessageCharge) : 0;
   const std::optional<PartTag> tag = PartTag::parse_value(completion.tag());
   // Only damage can have hidden a message when the outbox was read.
   const Part part = node ? node.mapped()
@@ -110,7 +107,6 @@ void TransferLedger::acknowledge_finished_transfers() {
 }
 
 void TransferLedger::report_pending_files() {
-  pending_size_ = 0;
   for (const auto& [sequence, part] : std::exchange(parts_, {})) {
     part.transfer->set_failure("pending", "it stays in the outbox");
     // The next run needs them too.

@@ -1,4 +1,4 @@
-// The native methods for the member lists, the gateways and the losses of a shared store.
+// The native methods for the member lists and the gateways of a shared store.
 #include "jni_calls.hpp"
 #include "structs.hpp"
 
@@ -26,19 +26,6 @@ std::uint64_t forget_gateway(pullwire_receipt_store* store, const char* sender_n
   return outbox_count;
 }
 
-std::uint64_t read_generation(pullwire_receipt_store* store) {
-  std::uint64_t generation = 0;
-  check_status(pullwire_read_store_generation(store, &generation));
-  return generation;
-}
-
-pullwire_status acknowledge_losses(pullwire_receipt_store* store, Options losses) {
-  const char* const* ids = nullptr;
-  std::size_t id_count = 0;
-  losses.read_array("ids", ids, id_count);
-  return pullwire_acknowledge_losses(store, ids, id_count);
-}
-
 }  // namespace
 
 std::vector<NativeMethod> list_fleet_methods() {
@@ -47,10 +34,7 @@ std::vector<NativeMethod> list_fleet_methods() {
           bind_method<pullwire_drain_group_member>("drainMember"),
           bind_method<pullwire_remove_group_member>("removeMember"),
           bind_method<list_records<pullwire_list_gateways>>("listGateways"),
-          bind_method<forget_gateway>("forgetGateway"),
-          bind_method<read_generation>("readGeneration"),
-          bind_method<list_records<pullwire_list_losses>>("listLosses"),
-          bind_method<acknowledge_losses>("acknowledgeLosses")};
+          bind_method<forget_gateway>("forgetGateway")};
 }
 
 }  // namespace pullwire::java

@@ -36,12 +36,6 @@ pullwire_receipt_store* open_database_store(Options options, jobject jdbc_driver
                                                &driver);
 }
 
-pullwire_status promote_database_store(Options options, jobject jdbc_driver, bool is_discard) {
-  const pullwire_sql_driver driver = make_sql_driver(options, jdbc_driver);
-  return pullwire_postgres_promote_driver_store(
-      &driver, is_discard ? PULLWIRE_PROMOTION_DISCARD : PULLWIRE_PROMOTION_REPLAY);
-}
-
 }  // namespace
 
 pullwire_sql_driver make_sql_driver(Options& options, jobject jdbc_driver) {
@@ -82,8 +76,7 @@ std::vector<NativeMethod> list_driver_methods() {
           bind_method<report_sql_error<pullwire_sql_call_set_error>>("setSqlError"),
           bind_method<report_sql_error<pullwire_sql_call_add_warning>>("addSqlWarning"),
           bind_method<has_transaction_end>("hasTransactionEnd"),
-          bind_method<open_database_store>("openDatabaseStore"),
-          bind_method<promote_database_store>("promoteDatabaseStore")};
+          bind_method<open_database_store>("openDatabaseStore")};
 }
 
 }  // namespace pullwire::java

@@ -47,17 +47,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_settled_tags& source) 
   WRITE_ARRAY(later_tags, later_tag_count);
 }
 
-void encode_fields(RecordEncoder& encoder, const pullwire_changed_outcome& source) {
-  WRITE(id);
-  WRITE(tag);
-  WRITE(previous_outcome);
-  WRITE(outcome);
-  WRITE(rejection_code);
-  WRITE_BYTES(rejection_reason, rejection_reason_size);
-  WRITE_BYTES(reply, reply_size);
-  WRITE(reply_dropped);
-}
-
 void encode_fields(RecordEncoder& encoder, const pullwire_event& source) {
   WRITE(kind);
   WRITE(peer_name);
@@ -68,7 +57,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_event& source) {
   WRITE_ARRAY(ranges, range_count);
   WRITE_ARRAY(settled_tags, settled_tags_count);
   WRITE(priority);
-  WRITE_ARRAY(changed_outcomes, changed_outcome_count);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_completion& source) {
@@ -149,11 +137,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_connection_statistics&
   WRITE(delivered_bytes);
   WRITE(reconnects);
   WRITE_ARRAY(paths, path_count);
-  WRITE(retained_messages);
-  WRITE(retained_bytes);
-  WRITE(replay_window);
-  WRITE(replay_pending_messages);
-  WRITE(store_generation);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_health_statistics& source) {
@@ -161,9 +144,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_health_statistics& sou
   WRITE(storage_failing);
   WRITE(storage_faults);
   WRITE(failing_deliveries);
-  WRITE(unpromoted_attaches);
-  WRITE(superseded_attaches);
-  WRITE(changed_outcomes);
 }
 
 void encode_fields(RecordEncoder& encoder, const pullwire_sender_statistics& source) {
@@ -233,23 +213,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_gateway_status& source
   encoder.write_field("last_contact_time", Time{.nanoseconds = source.last_contact_time});
   WRITE_OPTIONAL_TIME(oldest_acceptance_time);
   WRITE_OPTIONAL_TIME(certificate_expiry_time);
-  WRITE(retained_messages);
-  WRITE(retained_bytes);
-  WRITE(replay_window);
-  WRITE(replay_pending_messages);
-  WRITE(store_generation);
-  WRITE(promotion_pending);
-}
-
-void encode_fields(RecordEncoder& encoder, const pullwire_lost_messages& source) {
-  WRITE(id);
-  WRITE(sender_name);
-  WRITE(outbox_name);
-  WRITE(connection_name);
-  encoder.write_field("range", source.lost_range);
-  WRITE_OPTIONAL(previous_tag);
-  WRITE_OPTIONAL(max_tag);
-  WRITE(generation);
 }
 
 void decode_fields(Options& options, pullwire_header& target) {
@@ -276,7 +239,6 @@ void decode_fields(Options& options, pullwire_sender_options& target) {
   READ(outbox_in_memory);
   READ(outbox_name);
   READ(outbox_max_size);
-  READ(outbox_retention);
   READ(max_message_size);
   READ(explicit_acknowledgement);
   READ(arbitrary_tags);

@@ -12,7 +12,6 @@ void encode_fields(RecordEncoder& encoder, const pullwire_message_id& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_header& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_stream_range& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_settled_tags& source);
-void encode_fields(RecordEncoder& encoder, const pullwire_changed_outcome& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_event& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_completion& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_recovered_state& source);
@@ -27,7 +26,6 @@ void encode_fields(RecordEncoder& encoder,
 void encode_fields(RecordEncoder& encoder, const pullwire_receiver_statistics& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_member_status& source);
 void encode_fields(RecordEncoder& encoder, const pullwire_gateway_status& source);
-void encode_fields(RecordEncoder& encoder, const pullwire_lost_messages& source);
 
 void decode_fields(Options& options, pullwire_header& target);
 void decode_fields(Options& options, pullwire_uplink& target);

@@ -35,10 +35,7 @@ py::list list_senders(const py::object& store) {
         decode_text(status.receiver_name), status.online, convert_time(status.last_contact_time),
         std::chrono::duration<double>(status.lag).count(), status.pending_messages,
         status.pending_bytes, convert_time(status.oldest_acceptance_time), status.last_stored_tag,
-        decode_text(status.version), convert_time(status.certificate_expiry_time),
-        status.retained_messages, status.retained_bytes,
-        std::chrono::duration<double>(status.replay_window).count(), status.replay_pending_messages,
-        status.store_generation, status.promotion_pending));
+        decode_text(status.version), convert_time(status.certificate_expiry_time)));
   }
   return result;
 }

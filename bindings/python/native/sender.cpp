@@ -37,18 +37,14 @@ Uplink read_uplink(const py::handle& uplink) {
 SharedSender open_sender(const Credentials& credentials,
                          const std::optional<std::filesystem::path>& outbox_directory,
                          const std::string& outbox_name,
-                         std::optional<std::uint64_t> outbox_max_size, double outbox_retention,
-                         const py::iterable& uplinks, std::optional<std::uint64_t> max_message_size,
-                         int log_descriptor, std::optional<int> key_log_descriptor,
-                         bool explicit_acknowledgement, bool increasing_tags, bool udp_only,
-                         const py::object& audit, std::uint8_t compression) {
-  if (!(outbox_retention >= 0)) {
-    throw py::value_error("outbox_retention must be a non-negative number of seconds");
-  }
+                         std::optional<std::uint64_t> outbox_max_size, const py::iterable& uplinks,
+                         std::optional<std::uint64_t> max_message_size, int log_descriptor,
+                         std::optional<int> key_log_descriptor, bool explicit_acknowledgement,
+                         bool increasing_tags, bool udp_only, const py::object& audit,
+                         std::uint8_t compression) {
   SenderOptions options{
       .credentials = credentials,
-      .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size),
-                       convert_timeout(outbox_retention)},
+      .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size)},
       .log = make_log_callback(log_descriptor),
       .key_log = make_key_log_callback(key_log_descriptor),
       .explicit_acknowledgement = explicit_acknowledgement,

@@ -290,10 +290,9 @@ void bind_sql(py::module_& module) {
   module.def("open_sql_receipt_store", [](const py::object& database) {
     return open_database(database, sqlite::open_receipt_store, postgres::open_receipt_store);
   });
-  module.def("promote_postgres_store", [](const py::object& database, const py::object& mode) {
+  module.def("promote_postgres_store", [](const py::object& database) {
     const postgres::StoreOptions options = read_postgres_options(database);
-    const auto converted = mode.is_none() ? std::nullopt : std::optional(read_promotion_mode(mode));
-    get_value(call_without_gil([&] { return postgres::promote_store(options, converted); }));
+    get_value(call_without_gil([&] { return postgres::promote_store(options); }));
   });
   py::class_<PythonTransaction, std::shared_ptr<PythonTransaction>>(module, "Transaction")
       .def("execute", &PythonTransaction::execute)

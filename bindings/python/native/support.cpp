@@ -175,7 +175,6 @@ PYBIND11_MODULE(_native, module) {
   bind_pollable_flag(module);
   bind_audit(module);
   bind_fleet(module);
-  bind_promotion(module);
   bind_batch_iterator(module);
   bind_sender(module);
   bind_receipts(module);

@@ -25,7 +25,6 @@ using Timeout = std::optional<double>;
 
 void bind_audit(py::module_& module);
 void bind_fleet(py::module_& module);
-void bind_promotion(py::module_& module);
 void guard_sqlite_module();
 void bind_batch_iterator(py::module_& module);
 void bind_pollable_flag(py::module_& module);
@@ -139,9 +138,6 @@ inline std::optional<double> convert_time(std::optional<SystemTime> time) {
 }
 py::bytes convert_id(const UniqueId& id);
 UniqueId read_id(const py::handle& id);
-py::object convert_stream_range(const StreamRange& range);
-/// `mode` is a pullwire.PromotionMode or its value.
-PromotionMode read_promotion_mode(const py::handle& mode);
 py::object convert_id(const MessageId& id);
 /// Decodes a peer's text, replacing invalid UTF-8.
 py::str decode_text(std::string_view text);

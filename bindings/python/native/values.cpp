@@ -26,29 +26,14 @@ py::list convert_connections(const std::vector<ConnectionStatistics>& connection
         convert_duration(source.oldest_unconfirmed_age), source.buffered_bytes,
         source.pending_messages, source.delivered_messages, source.rejected_messages,
         source.delivered_bytes, source.reconnects, paths, source.pending_bytes,
-        convert_duration(source.oldest_queued_age), source.receiver_name, source.retained_messages,
-        source.retained_bytes, convert_duration(source.replay_window),
-        source.replay_pending_messages, source.store_generation));
-  }
-  return result;
-}
-
-py::list convert_changed_outcomes(const std::vector<ChangedOutcome>& changes) {
-  py::list result;
-  for (const ChangedOutcome& change : changes) {
-    result.append(get_type("ChangedOutcome")(
-        convert_id(change.id), change.tag, get_type("Outcome")(to_string(change.previous_outcome)),
-        get_type("Outcome")(to_string(change.outcome)), change.rejection_code,
-        decode_text(change.rejection_reason), py::bytes(change.reply), change.reply_dropped));
+        convert_duration(source.oldest_queued_age), source.receiver_name));
   }
   return result;
 }
 
 py::object convert_health(const HealthStatistics& health) {
   return get_type("HealthStatistics")(health.certificate_expiry_time, health.storage_failing,
-                                      health.storage_faults, health.failing_deliveries,
-                                      health.unpromoted_attaches, health.superseded_attaches,
-                                      health.changed_outcomes);
+                                      health.storage_faults, health.failing_deliveries);
 }
 
 }  // namespace
@@ -72,10 +57,6 @@ py::object convert_id(const MessageId& id) {
   return get_type("MessageId")(convert_id(id.stream_id), id.sequence);
 }
 
-py::object convert_stream_range(const StreamRange& range) {
-  return get_type("StreamRange")(convert_id(range.stream_id), convert_range(range.sequences));
-}
-
 py::str decode_text(std::string_view text) {
   return py::bytes(text.data(), text.size()).attr("decode")("utf-8", "replace");
 }
@@ -89,7 +70,8 @@ py::list convert_events(const std::vector<Event>& events) {
   for (const Event& event : events) {
     py::list ranges;
     for (const StreamRange& range : event.ranges) {
-      ranges.append(convert_stream_range(range));
+      ranges.append(
+          get_type("StreamRange")(convert_id(range.stream_id), convert_range(range.sequences)));
     }
     py::list settled_tags;
     for (const SettledTags& tags : event.settled_tags) {
@@ -103,8 +85,7 @@ py::list convert_events(const std::vector<Event>& events) {
     }
     result.append(get_type("Event")(
         get_type("EventKind")(to_string(event.kind)), decode_text(event.peer_name), error, ranges,
-        settled_tags, decode_text(event.receiver_name), convert_priority(event.priority),
-        convert_changed_outcomes(event.changed_outcomes)));
+        settled_tags, decode_text(event.receiver_name), convert_priority(event.priority)));
   }
   return result;
 }

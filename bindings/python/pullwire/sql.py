@@ -11,7 +11,7 @@ from typing import Any, Self
 
 from . import _native
 from ._endpoints import Receiver, StrPath, _open_logs, close_on_exit
-from .types import Error, Event, Header, MessageId, Priority, PromotionMode
+from .types import Error, Event, Header, MessageId, Priority
 
 if not hasattr(_native, "Consumer"):
     raise ImportError("pullwire was built without SQL; build it with PULLWIRE_BUILD_STORES=ON")
@@ -53,14 +53,11 @@ def open_receipt_store(database: Sqlite | Postgres) -> _native.BuiltInReceiptSto
     return _native.open_sql_receipt_store(database)
 
 
-def promote_store(database: Postgres, mode: PromotionMode | str | None = None) -> None:
-    """Lets a replica or a copy of a store replace its original, which must be unreachable.
-
-    After a failover, pass REPLAY as `mode`, and after a deliberate restore DISCARD.
-    """
+def promote_store(database: Postgres) -> None:
+    """Makes a copy of a store usable in place of its original, which must be unreachable."""
     if not isinstance(database, Postgres):
         raise TypeError(f"database must be a Postgres, not {type(database).__name__}")
-    _native.promote_postgres_store(database, mode)
+    _native.promote_postgres_store(database)
 
 
 class Consumer(_native.Consumer):

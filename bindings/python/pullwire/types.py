@@ -3,7 +3,7 @@
 import enum
 import os
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import Final, NamedTuple, Protocol
 
 
@@ -77,13 +77,6 @@ class Compression(enum.StrEnum):
     ZSTD = enum.auto()
 
 
-class PromotionMode(enum.StrEnum):
-    """Whether senders send again what a promoted store lacks, or delete what they retain."""
-
-    REPLAY = enum.auto()
-    DISCARD = enum.auto()
-
-
 class EventKind(enum.StrEnum):
     CONNECTED = enum.auto()
     DISCONNECTED = enum.auto()
@@ -98,10 +91,6 @@ class EventKind(enum.StrEnum):
     STORAGE_DAMAGED = enum.auto()
     INGRESS_RULE_MISSING = enum.auto()
     FAILED_OVER = enum.auto()
-    STORE_SUPERSEDED = enum.auto()
-    PROMOTION_REQUIRED = enum.auto()
-    REPLAY_STARTED = enum.auto()
-    OUTCOME_CHANGED = enum.auto()
 
 
 class Limiter(enum.StrEnum):
@@ -200,20 +189,6 @@ class SettledTags:
 
 
 @dataclass(frozen=True)
-class ChangedOutcome:
-    """The result of a replayed message, which replaces that of its Completion."""
-
-    id: MessageId
-    tag: int
-    previous_outcome: Outcome
-    outcome: Outcome
-    rejection_code: int
-    rejection_reason: str
-    reply: bytes
-    reply_dropped: bool
-
-
-@dataclass(frozen=True)
 class Event:
     kind: EventKind
     peer_name: str
@@ -222,7 +197,6 @@ class Event:
     settled_tags: list[SettledTags]
     receiver_name: str = ""
     priority: Priority = Priority.NORMAL
-    changed_outcomes: list[ChangedOutcome] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
@@ -256,11 +230,6 @@ class ConnectionStatistics:
     pending_bytes: int
     oldest_queued_age: float
     receiver_name: str
-    retained_messages: int
-    retained_bytes: int
-    replay_window: float
-    replay_pending_messages: int
-    store_generation: int
 
 
 @dataclass(frozen=True)
@@ -280,9 +249,6 @@ class HealthStatistics:
     storage_failing: bool
     storage_faults: int
     failing_deliveries: int
-    unpromoted_attaches: int = 0
-    superseded_attaches: int = 0
-    changed_outcomes: int = 0
 
 
 @dataclass(frozen=True)
@@ -488,27 +454,3 @@ class GatewayStatus:
     last_stored_tag: int | None
     version: str
     certificate_expiry_time: float | None
-    retained_messages: int
-    retained_bytes: int
-    replay_window: float
-    replay_pending_messages: int
-    store_generation: int
-    promotion_pending: bool
-
-    @property
-    def replay_complete(self) -> bool:
-        """Whether the outbox has seen the latest promotion and finished its replay."""
-        return not self.promotion_pending and self.replay_pending_messages == 0
-
-
-@dataclass(frozen=True)
-class LostMessages:
-    """Messages that a promoted store lacks and that were not sent again; see promotion.hpp."""
-
-    sender_name: str
-    outbox_name: bytes
-    connection_name: bytes
-    range: StreamRange
-    previous_tag: int | None
-    max_tag: int | None
-    generation: int

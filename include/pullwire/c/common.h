@@ -90,11 +90,7 @@ typedef enum pullwire_event_kind {
   PULLWIRE_EVENT_DELIVERY_FAILING,
   PULLWIRE_EVENT_STORAGE_DAMAGED,
   PULLWIRE_EVENT_INGRESS_RULE_MISSING,
-  PULLWIRE_EVENT_FAILED_OVER,
-  PULLWIRE_EVENT_STORE_SUPERSEDED,
-  PULLWIRE_EVENT_PROMOTION_REQUIRED,
-  PULLWIRE_EVENT_REPLAY_STARTED,
-  PULLWIRE_EVENT_OUTCOME_CHANGED
+  PULLWIRE_EVENT_FAILED_OVER
 } pullwire_event_kind;
 
 typedef enum pullwire_limiter {
@@ -157,21 +153,6 @@ typedef struct pullwire_settled_tags {
   size_t later_tag_count;
 } pullwire_settled_tags;
 
-/* The result of a replayed message, which replaces that of its completion. */
-typedef struct pullwire_changed_outcome {
-  pullwire_message_id id;
-  uint64_t tag;
-  pullwire_outcome previous_outcome;
-  pullwire_outcome outcome;
-  uint32_t rejection_code;
-  /* These two are arbitrary bytes, followed by a NUL. */
-  const char* rejection_reason;
-  size_t rejection_reason_size;
-  const char* reply;
-  size_t reply_size;
-  bool reply_dropped;
-} pullwire_changed_outcome;
-
 typedef struct pullwire_event {
   pullwire_event_kind kind;
   const char* peer_name;
@@ -185,8 +166,6 @@ typedef struct pullwire_event {
   const char* receiver_name;
   /* The class of the messages that the event concerns; see Event::priority. */
   pullwire_priority priority;
-  const pullwire_changed_outcome* changed_outcomes;
-  size_t changed_outcome_count;
 } pullwire_event;
 
 /* `event` is valid until the callback returns. The callback may call into the library.

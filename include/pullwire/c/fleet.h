@@ -40,14 +40,6 @@ typedef struct pullwire_gateway_status {
   /* These two are 0 if there is none. */
   int64_t oldest_acceptance_time;
   int64_t certificate_expiry_time;
-  uint64_t retained_messages;
-  uint64_t retained_bytes;
-  uint64_t replay_pending_messages;
-  /* In nanoseconds. */
-  int64_t replay_window;
-  uint64_t store_generation;
-  /* A replay is complete once this is false and `replay_pending_messages` is 0. */
-  bool promotion_pending;
 } pullwire_gateway_status;
 
 /* Called on the caller's thread, after the store has been read. `status` is valid during the call.

@@ -53,8 +53,6 @@ typedef struct pullwire_sender_options {
   /* A pullwire_compression. It is off because the size of a compressed message can reveal its
      contents; see SenderOptions::compression. */
   uint64_t compression;
-  /* In nanoseconds; see Outbox::retention. */
-  int64_t outbox_retention;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {

@@ -40,11 +40,6 @@ typedef struct pullwire_connection_statistics {
   uint64_t pending_bytes;
   int64_t oldest_queued_age;
   const char* receiver_name;
-  uint64_t retained_messages;
-  uint64_t retained_bytes;
-  int64_t replay_window;
-  uint64_t replay_pending_messages;
-  uint64_t store_generation;
 } pullwire_connection_statistics;
 
 typedef struct pullwire_health_statistics {
@@ -53,9 +48,6 @@ typedef struct pullwire_health_statistics {
   bool storage_failing;
   uint64_t storage_faults;
   uint64_t failing_deliveries;
-  uint64_t unpromoted_attaches;
-  uint64_t superseded_attaches;
-  uint64_t changed_outcomes;
 } pullwire_health_statistics;
 
 typedef struct pullwire_sender_statistics {

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "receiver/ownership/replay_events.hpp"
 #include "receiver/session/receiver_session.hpp"
 #include "store/fleet/member_rows.hpp"
 
@@ -67,11 +66,7 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
                     .max_handed_tag = result.max_handed_tag,
                     .group_connections = std::move(result.group_connections),
                     .moves = std::move(result.moves),
-                    .stale_move_index = result.stale_move_index,
-                    .store_generation = result.generation.generation,
-                    .discard_generation = result.generation.discard_generation,
-                    .lineage = std::move(result.connection_lineage),
-                    .had_nontransactional_owner = result.had_nontransactional_owner};
+                    .stale_move_index = result.stale_move_index};
   reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,
                                                                    std::move(result.fingerprints));
   if (const auto& succession = record.get_attach_state().succession) {
@@ -356,16 +351,8 @@ void AttachQueue::handle_result(Instant now, const AttachOperation& operation,
   attach.step_time = now;
   if (!result) {
     finish_attach(now, attach, result.error());
-    return;
-  }
-  report_generation_events(operation, *result, context_.events);
-  if (result->refusal || attach.request.is_diagnostic) {
-    finish_attach(
-        now, attach,
-        AcceptedAttach{.reply = {.store_generation = result->generation.generation,
-                                 .discard_generation = result->generation.discard_generation,
-                                 .refusal = std::move(result->refusal),
-                                 .lineage = std::move(result->connection_lineage)}});
+  } else if (attach.request.is_diagnostic) {
+    finish_attach(now, attach, AcceptedAttach());
   } else if (!result->contest_mark) {
     if (result->has_damaged_stream) {
       context_.events.push_back(
@@ -438,7 +425,6 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   state.is_pending = true;
   state.instance_id = request.instance_id;
   state.attach_number = request.attach_number;
-  state.reopened_sequences = request.reopened_sequences;
   state.retention.handle_attach(
       now, may_have_copy && record->get_source().check_expiry.load() != kNever);
   state.check_gaps.handle_attach();

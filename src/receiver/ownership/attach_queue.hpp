@@ -14,7 +14,7 @@ namespace pullwire {
 
 /// What a ReceiverConnection starts from.
 struct AcceptedAttach {
-  /// Null for a diagnostic attach, and if `reply` is a GenerationRefusal.
+  /// Null for a diagnostic attach.
   ConnectionRecord* record = nullptr;
   /// Has what the store and the record know; the shard adds its own fields.
   AttachReply reply;

@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "store/receipts/store_generation.hpp"
 #include "wire/session_parameters.hpp"
 
 namespace pullwire {
@@ -31,11 +30,6 @@ std::uint64_t add_member_list(const CachedMemberList& list, std::uint64_t sender
 }  // namespace
 
 Error ConnectionAcceptor::report_refusal(const std::string& sender_name, const Error& error) {
-  if (error.code == ErrorCode::store_unavailable &&
-      error.message.find(kPromoteCommandText) != std::string::npos) {
-    context_.events.push_back({EventKind::promotion_required, sender_name, error});
-    return {error.code, "the receiver's store is a copy, and waits for `pullwire store promote`"};
-  }
   context_.events.push_back({EventKind::connect_failed, sender_name, error});
   // A store's own text may name its host and its user.
   switch (error.code) {

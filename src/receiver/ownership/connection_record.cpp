@@ -5,7 +5,6 @@
 #include <utility>
 
 #include "base/check.hpp"
-#include "receiver/ownership/replay_events.hpp"
 #include "receiver/session/receiver_session.hpp"
 
 namespace pullwire {
@@ -51,6 +50,13 @@ Outcome get_settled_outcome(const Delivery& delivery) {
 
 std::optional<std::uint64_t> get_settled_tag(const Delivery& delivery) {
   return delivery.verdict == Verdict::forgotten ? std::nullopt : std::optional(delivery.tag);
+}
+
+void count_settlement(const Delivery& delivery, SenderRecord& sender, ReceiverStatistics& totals) {
+  const bool is_consumed = delivery.verdict == Verdict::consumed;
+  ++(is_consumed ? sender.consumed_count : sender.rejected_count);
+  ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
+  sender.consumed_bytes += is_consumed ? delivery.payload.get_bytes().size() : 0;
 }
 
 }  // namespace
@@ -201,30 +207,8 @@ void ConnectionRecord::refuse_message(OutcomeRun rejection, std::uint64_t tag, s
                                     .outcome = is_unknown ? Outcome::unknown : Outcome::rejected,
                                     .rejection_code = rejection.rejection_code});
   rejection.verdict = is_unknown ? Verdict::forgotten : Verdict::rejected;
-  report_rejection(streams_.find_stream(sequence).write.stream_id, rejection, tag);
   add_verdict(std::move(rejection), is_unknown ? std::nullopt : std::optional(tag));
   block_successors();
-}
-
-void ConnectionRecord::report_rejection(const StreamId& stream_id, const OutcomeRun& rejection,
-                                        std::uint64_t tag) {
-  if (attach_state_.reopened_sequences.contains(rejection.sequences.begin)) {
-    context_.events.push_back(make_changed_outcome_event(source_.key, stream_id, rejection, tag));
-  }
-}
-
-void ConnectionRecord::record_settlement(const Delivery& delivery) {
-  const bool is_consumed = delivery.verdict == Verdict::consumed;
-  ReceiverStatistics& totals = context_.statistics;
-  ++(is_consumed ? sender_.consumed_count : sender_.rejected_count);
-  ++(is_consumed ? totals.consumed_messages : totals.rejected_messages);
-  sender_.consumed_bytes += is_consumed ? delivery.payload.get_bytes().size() : 0;
-  if (!is_consumed) {
-    report_rejection(delivery.id.stream_id,
-                     {get_sequences(delivery), delivery.verdict, delivery.rejection_code,
-                      delivery.rejection_reason},
-                     delivery.tag);
-  }
 }
 
 void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecord record) {
@@ -343,7 +327,7 @@ void ConnectionRecord::settle_delivery(Instant now, std::unique_ptr<Delivery> de
     return;
   }
 
-  record_settlement(*delivery);
+  count_settlement(*delivery, sender_, context_.statistics);
   OutcomeRun run{get_sequences(*delivery), delivery->verdict, delivery->rejection_code,
                  std::move(delivery->rejection_reason), std::move(delivery->reply)};
   if (delivery->settlement == Settlement::committed) {
@@ -791,7 +775,7 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
     if (delivery->stream->decided.contains(delivery->id.sequence)) {
       if (delivery->settlement == Settlement::committed) {
         audit_delivery(context_.audit, *delivery, get_settled_outcome(*delivery));
-        record_settlement(*delivery);
+        count_settlement(*delivery, sender_, context_.statistics);
       }
       context_.queue.remove_blocker(source_, delivery->retry.ticket);
       context_.has_queue_changed = true;

@@ -46,8 +46,6 @@ struct AttachState {
   std::optional<Ownership> restarted_ownership;
   OwnershipRetention retention;
   CheckGapTracker check_gaps;
-  /// See AttachRequest::reopened_sequences.
-  IntervalSet reopened_sequences;
 };
 
 /// Deliveries share its ownership, so it may be destroyed on any thread, and after its shard.
@@ -171,10 +169,6 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
-  /// Counts a delivery that the application has consumed or rejected, and reports a rejection.
-  void record_settlement(const Delivery& delivery);
-  /// Raises EventKind::outcome_changed if the message is a replayed one.
-  void report_rejection(const StreamId& stream_id, const OutcomeRun& rejection, std::uint64_t tag);
   /// Holds back later ordered messages until the due write has stored a rejection. Until then,
   /// another receiver can still apply the rejected message.
   void block_successors();

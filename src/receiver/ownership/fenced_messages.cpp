@@ -52,8 +52,7 @@ FencedMessages::MessageMap FencedMessages::take_messages(const ConnectionKey& ke
   Connection& connection = node.mapped();
   memory_.release_fetched(connection.charge);
   const bool is_continued = connection.attachment.session_id == attachment.session_id &&
-                            connection.attachment.instance_id == attachment.instance_id &&
-                            connection.attachment.store_generation == attachment.store_generation;
+                            connection.attachment.instance_id == attachment.instance_id;
   return is_continued ? std::move(connection.messages) : MessageMap();
 }
 

@@ -21,9 +21,6 @@ class FencedMessages {
     UniqueId instance_id;
     /// `SenderRecord::admission_count` at its start.
     std::uint64_t first_admission_index = 0;
-    /// After a promotion, a sequence may be pending only to restate that another receiver has
-    /// rejected or cancelled it. Its payload then stands for no retransmission.
-    std::uint64_t store_generation = 0;
   };
   /// The fields are as in Delivery.
   struct Message {

@@ -95,8 +95,7 @@ class Inbox : public ProcessBound {
   /// By partition index.
   std::vector<Waiters> waiters_;
   std::condition_variable event_condition_;
-  /// A sender decides which messages count as replayed, so their number needs a bound.
-  EventQueue events_{1024};
+  EventQueue events_;
   std::map<std::pair<std::string, EventKind>, Instant> queued_report_times_;
   std::map<std::pair<std::string, EventKind>, Instant> polled_report_times_;
   LevelSignal signal_;

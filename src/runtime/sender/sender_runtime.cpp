@@ -49,15 +49,6 @@ Status validate_options(const SenderOptions& options) {
                  fmt::format("the outbox's max_size is {}, which is less than max_message_size {}",
                              options.outbox->max_size, options.max_message_size)};
   }
-  if (options.outbox->retention < 0s) {
-    return Error{ErrorCode::invalid_argument,
-                 fmt::format("the outbox's retention is {} ns; expected at least 0",
-                             options.outbox->retention.count())};
-  }
-  if (options.outbox->retention > 0s && !options.outbox->directory) {
-    return Error{ErrorCode::invalid_argument,
-                 "an outbox in memory has a retention; expected 0, or an outbox in a directory"};
-  }
   if (options.compression > Compression::zstd) {
     return Error{ErrorCode::invalid_argument,
                  fmt::format("compression is {}; expected none, lz4 or zstd",
@@ -88,7 +79,6 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
                  .outbox_identity = {.names = names},
                  .has_increasing_tags = options.increasing_tags,
                  .max_outbox_size = outbox.max_size,
-                 .retention = outbox.retention,
                  .read_wall_clock = std::chrono::system_clock::now,
                  .start_time = read_clock(),
                  .start_wall_time = std::chrono::system_clock::now()},
@@ -97,8 +87,7 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   if (outbox.directory) {
     static SystemRandom random;
     auto opened = open_directory_outbox(get_posix_file_system(), random, *outbox.directory, {},
-                                        choose_segment_charge(outbox.max_size),
-                                        choose_retention_limits(outbox.retention, outbox.max_size));
+                                        choose_segment_charge(outbox.max_size));
     if (!opened) {
       return opened.error();
     }
@@ -267,7 +256,7 @@ void SenderRuntime::collect_output(Instant now) {
   core_.take_completions(completions_);
   has_progress_ |= completions_.size() > previous_count;
   core_.take_events(new_events_);
-  has_progress_ |= core_.take_replay_progress() || !new_events_.empty();
+  has_progress_ |= !new_events_.empty();
   for (Event& event : new_events_) {
     publish_event(std::move(event));
   }

@@ -34,8 +34,6 @@ struct Attachment {
   /// Set when the request is sent.
   std::optional<ConnectionId> id;
   std::optional<AttachReply> reply;
-  /// Takes the place of `reply` if that has a `refusal`. The attachment has then ended.
-  std::optional<AttachReply> refused_reply;
   /// From the reply to the end, except for a diagnostic attach. It starts paused.
   AttachedConnection* connection = nullptr;
   WaitMeter wait_meter;

@@ -283,21 +283,12 @@ void ReceiverEndpoint::handle_reply(Instant now, Attachment& attachment,
     return;
   }
   handshake_limiter_.clear_failures();
-  // Also a probe may be the first to hear of a promotion. The change causes a full poll.
-  context_.highest_generations.add_generation(reply->store_id, reply->store_generation);
-  if (reply->refusal) {
-    // The next attach uses the same session.
-    end_attachment(now, attachment, attachment.history->describe_refusal(*reply));
-    attachment.refused_reply = std::move(*reply);
-    return;
-  }
   ConnectionSet& connections = session_->get_connections();
   if (attachment.ledger != nullptr) {
     attachment.connection =
         &connections.add_connection(*attachment.id, attachment.ledger->get_queue(), reply->is_open);
     attachment.connection->set_mode(AttachedConnection::Mode::paused);
     attachment.connection->set_backlog_meter(attachment.ledger->get_backlog_meter());
-    attachment.ledger->get_replay().set_nontransactional_owner(reply->had_nontransactional_owner);
     attachment.ledger->get_queue().set_session_start_time(session_->get_start_time());
   } else {
     connections.remove_connection(*attachment.id, {ErrorCode::closed, "the diagnostic has ended"});
@@ -405,9 +396,7 @@ void ReceiverEndpoint::finish_handshake(Instant now, Result<CompletedHandshake> 
     const Error error{ErrorCode::closed, "the diagnostic has ended"};
     SenderSession(now, context_, std::move(*result), *reply->session)
         .send_close(now, error, close_packets_);
-    attachment.reply = attach_reply && !attach_reply->refusal
-                           ? std::optional(std::move(*attach_reply))
-                           : std::nullopt;
+    attachment.reply = attach_reply ? std::optional(std::move(*attach_reply)) : std::nullopt;
     end_attachment(now, attachment, error);
     return;
   }

@@ -5,7 +5,7 @@
 #include "sender/connection/group_store.hpp"
 #include "sender/connection/member_list_observer.hpp"
 #include "sender/connection/store_failover.hpp"
-#include "sender/replay/promotion_handler.hpp"
+#include "sender/rollback/attach_history.hpp"
 
 namespace pullwire {
 
@@ -161,18 +161,10 @@ class SenderConnection {
   /// `index` is that of the receiver that the event concerns.
   void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
   /// Reports why the primary does not take the connection back, unless that is known.
-  void report_refused_return(const Attachment& probe);
+  void report_refused_return(const Error& error);
   /// Returns whether the attachment's reply has the group's store, and otherwise detaches.
   bool verify_group_store(Instant now);
   void handle_reply(Instant now);
-  /// Returns whether the attachment has ended with a promotion that the connection now follows.
-  bool follow_promotion(Instant now);
-  /// Detaches if the sender has seen a later generation of the attachment's store.
-  void verify_generation(Instant now);
-  /// Reports why an attach at the receiver with `index` has failed.
-  void report_failed_attach(const Attachment& attachment, std::size_t index);
-  /// Lets the outbox evict only while the store works, since an outage may end with a replay.
-  void update_eviction_permit();
   /// Passes the latest list that the attachment has received to `list_observer_`.
   void forward_member_list(Instant now);
   void send_loss_acknowledgement();
@@ -237,8 +229,6 @@ class SenderConnection {
   MessageLedger ledger_;
   AttachHistory history_;
   RevertDetector revert_detector_{ledger_, history_};
-  PromotionHandler promotion_handler_{context_, ledger_, history_};
-  bool may_evict_ = false;
   /// After a revert, the connection attaches as a new start of the sender would.
   UniqueId instance_id_ = context_.instance_id;
 

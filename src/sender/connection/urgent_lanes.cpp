@@ -105,11 +105,6 @@ void UrgentLanes::merge_statistics(std::vector<ConnectionStatistics>& connection
     base.delivered_messages += urgent->delivered_messages;
     base.delivered_bytes += urgent->delivered_bytes;
     base.rejected_messages += urgent->rejected_messages;
-    base.retained_messages += urgent->retained_messages;
-    base.retained_bytes += urgent->retained_bytes;
-    base.replay_window = std::min(base.replay_window, urgent->replay_window);
-    base.replay_pending_messages += urgent->replay_pending_messages;
-    base.store_generation = std::min(base.store_generation, urgent->store_generation);
     connections.erase(urgent);
   }
 }

@@ -21,10 +21,6 @@ class BacklogMeter {
   void add_message(std::uint64_t size);
   /// `size` is 0 if damage has destroyed it. The sum is then too high until no message is left.
   void remove_message(std::uint64_t size);
-  /// The size of a reopened message does not count.
-  void change_replayed_count(std::uint64_t added_count, std::uint64_t removed_count) {
-    message_count_ += added_count - removed_count;
-  }
   void set_input(Instant now, const InputBacklog& input);
 
  private:

@@ -1,7 +1,5 @@
 #include "sender/messages/message_backlog.hpp"
 
-#include "base/interval_set_operations.hpp"
-
 namespace pullwire {
 namespace {
 
@@ -33,12 +31,11 @@ void MessageBacklog::add_message(Instant now, std::uint64_t sequence) {
   if (time_marks_.empty() || now > time_marks_.back().time + mark_spacing_) {
     time_marks_.push_back({sequence, now});
   }
-  if (time_marks_.size() >= kMaxTimeMarkCount) {
-    const std::size_t kept_count = time_marks_.size() / 2;
-    for (std::size_t index = 0; index < kept_count; ++index) {
+  if (time_marks_.size() == kMaxTimeMarkCount) {
+    for (std::size_t index = 0; index < kMaxTimeMarkCount / 2; ++index) {
       time_marks_[index] = time_marks_[2 * index];
     }
-    time_marks_.resize(kept_count);
+    time_marks_.resize(kMaxTimeMarkCount / 2);
     mark_spacing_ = (now - time_marks_.front().time) / (kMaxTimeMarkCount / 2);
   }
 }
@@ -78,57 +75,10 @@ std::optional<OutcomeRun> MessageBacklog::take_first_message(OutgoingMessage& me
   for (IntervalSet* set : {&sequences_, &cancelled_, &flagged_, &answered_}) {
     set->erase({0, sequence + 1});
   }
-  remove_passed_marks();
-  return outcome;
-}
-
-void MessageBacklog::remove_passed_marks() {
-  while (time_marks_.size() > 1 && (empty() || time_marks_[1].sequence <= get_first_sequence())) {
+  while (time_marks_.size() > 1 && time_marks_[1].sequence <= sequence + 1) {
     time_marks_.pop_front();
   }
-}
-
-void MessageBacklog::drop_outcomes() {
-  answered_.clear();
-  outcomes_.clear();
-}
-
-void MessageBacklog::prepare_earlier_messages(Instant now) {
-  if (empty()) {
-    time_marks_.assign({{0, now}});
-    mark_spacing_ = {};
-    min_original_time_ = now;
-  } else {
-    time_marks_.front().sequence = get_first_sequence();
-    time_marks_.push_front({0, time_marks_.front().time});
-  }
-}
-
-void MessageBacklog::return_message(const OutgoingMessage& message, bool is_withdrawn) {
-  sequences_.insert_value(message.sequence);
-  if (is_withdrawn) {
-    cancel_message(message.sequence);
-  }
-  if (message.may_repeat || message.was_transmitted) {
-    flagged_.insert_value(message.sequence);
-  }
-  if (!message.is_silent) {
-    time_marks_.front().time = std::min(time_marks_.front().time, message.submit_time);
-    min_original_time_ = std::min(min_original_time_, message.original_submit_time);
-    // An unstored message cannot be read, so only its mark has its time.
-    const auto next =
-        std::ranges::upper_bound(time_marks_, message.sequence, {}, &TimeMark::sequence);
-    if (std::prev(next)->time < message.submit_time) {
-      time_marks_.insert(next, {message.sequence, message.submit_time});
-    }
-  }
-}
-
-void MessageBacklog::change_replayed_messages(const IntervalSet& added,
-                                              const IntervalSet& removed) {
-  sequences_ = unite_sets(sequences_, added).subtract(removed);
-  flagged_ = unite_sets(flagged_, added);
-  remove_passed_marks();
+  return outcome;
 }
 
 void MessageBacklog::flag_sequences(Interval sequences) {

@@ -51,15 +51,6 @@ class MessageBacklog {
   /// tag. Returns its outcome, if that has arrived.
   std::optional<OutcomeRun> take_first_message(OutgoingMessage& message);
 
-  /// Undoes `add_outcomes`.
-  void drop_outcomes();
-  /// Precedes the two methods below, which add messages before the first one.
-  void prepare_earlier_messages(Instant now);
-  /// Undoes `take_first_message`. A withdrawn message has no record to be read.
-  void return_message(const OutgoingMessage& message, bool is_withdrawn);
-  /// The `added` messages are flagged.
-  void change_replayed_messages(const IntervalSet& added, const IntervalSet& removed);
-
   // These may flag more messages than they are asked to.
   void flag_sequences(Interval sequences);
   /// Flags the messages below `end_sequence` that were submitted until `time`.
@@ -73,8 +64,6 @@ class MessageBacklog {
     std::uint64_t sequence;
     Instant time;
   };
-
-  void remove_passed_marks();
 
   IntervalSet sequences_;
   IntervalSet cancelled_;

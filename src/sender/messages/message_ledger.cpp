@@ -84,10 +84,6 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       queue_(backlog_.empty() ? recovered.next_sequence : backlog_.get_first_sequence(),
              get_connection_priority(name_)),
       meter_(queue_, backlog_, recovered),
-      replay_(context, connection_index, name_, recovered.replayed_messages),
-      // A key may have moved to a lane since, which would pass the replay of a removed member.
-      is_retaining_(context.retention.is_enabled() && !config.is_removed),
-      max_finished_tag_(recovered.last_stored_tag),
       next_sequence_(recovered.next_sequence),
       stored_sequence_(recovered.next_sequence),
       last_stored_tag_(recovered.last_stored_tag),
@@ -96,7 +92,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       attach_state_(std::move(recovered.attach_state)),
       recovered_state_{.last_stored_tag = recovered.last_stored_tag},
       damaged_ranges_(std::move(recovered.damaged_ranges)) {
-  queue_.raise_unordered_end(recovered.unordered_end);
+  queue_.set_unordered_end(recovered.unordered_end);
   queue_.set_accepted_sequence(recovered.next_sequence);
   // A fresh stream at every start: a restored disk must not give a new message an old identity.
   streams_.push_back({choose_first_stream_id(context, name_), recovered.next_sequence});
@@ -106,15 +102,11 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
   if (recovered.pending_tags) {
     recovered_state_.pending_tags = std::move(*recovered.pending_tags);
   } else {
-    unlisted_sequences_ = recovered.pending_messages.subtract(recovered.replayed_messages);
+    unlisted_sequences_ = std::move(recovered.pending_messages);
   }
   for (const StoredOutcome& outcome : recovered.outcomes) {
     report_outcome(outcome);
   }
-  for (const StoredOutcome& outcome : recovered.changed_outcomes) {
-    replay_.add_change({get_stream(outcome.sequence).stream_id, outcome.sequence}, outcome);
-  }
-  replay_.report_changes();
   if (!damaged_ranges_.empty()) {
     report_damage(damaged_ranges_);
   }
@@ -229,7 +221,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   }
   const std::uint64_t sequence = next_sequence_++;
   if (!options.ordered) {
-    queue_.raise_unordered_end(next_sequence_);
+    queue_.set_unordered_end(next_sequence_);
   }
   last_fingerprint_ = compute_fingerprint(last_fingerprint_, now, options.tag, payload.bytes);
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
@@ -281,8 +273,7 @@ void MessageLedger::queue_message(OutgoingMessage message) {
 }
 
 void MessageLedger::cancel_message(Instant now, std::uint64_t sequence) {
-  if (!replay_.contains(sequence) &&
-      (sequence < queue_.get_next_sequence() || backlog_.contains(sequence))) {
+  if (sequence < queue_.get_next_sequence() || backlog_.contains(sequence)) {
     cancellations_.cancel_message(now, sequence, Cancellation::requested, stored_sequence_);
     signal_writable();
   }
@@ -343,9 +334,6 @@ std::optional<OutboxRead> MessageLedger::plan_read() {
   if (!sequences.empty()) {
     return OutboxRead{.connection_name = name_, .fingerprint_sequences = std::move(sequences)};
   }
-  if (!replay_.get_damaged_sequences().empty()) {
-    return std::nullopt;
-  }
   if (const IntervalSet& missing = queue_.get_missing_payloads(); !missing.empty()) {
     swapper_.make_room_to_reload(get_backlog_scope());
     if (!swapper_.has_room_to_reload(get_backlog_scope())) {
@@ -403,11 +391,8 @@ void MessageLedger::handle_read(Instant now, const OutboxRead& read,
   std::vector<StreamRange> damaged;
   auto next = result.messages.begin();
   next_read_charge_ = result.end_sequence >= queue_.get_next_sequence() ? result.next_charge : 0;
-  const bool may_load = check_replayed_messages(read, result, damaged);
-  if (may_load) {
-    reload_payloads(read, result, damaged);
-  }
-  while (may_load && !backlog_.empty() && backlog_.get_first_sequence() < result.end_sequence) {
+  reload_payloads(read, result, damaged);
+  while (!backlog_.empty() && backlog_.get_first_sequence() < result.end_sequence) {
     const std::uint64_t sequence = backlog_.get_first_sequence();
     next = std::find_if(next, result.messages.end(),
                         [&](const StoredMessage& message) { return message.sequence >= sequence; });
@@ -426,16 +411,14 @@ void MessageLedger::handle_read(Instant now, const OutboxRead& read,
       break;
     }
     if (!is_cancelled && (stored == nullptr || stored->is_damaged)) {
-      if (stored == nullptr && !replay_.contains(sequence)) {
+      if (stored == nullptr) {
         meter_.remove_message(0);
       }
       if (!reported_damage_.contains(sequence)) {
         append_id(damaged, get_accepted_id(sequence));
       }
     }
-    const auto retained = result.retained_outcomes.find(sequence);
-    load_message(now, stored, stored == nullptr && !is_cancelled ? get_fingerprint(sequence) : 0,
-                 retained != result.retained_outcomes.end() ? &retained->second : nullptr);
+    load_message(now, stored, stored == nullptr && !is_cancelled ? get_fingerprint(sequence) : 0);
   }
   if (result.next_charge != 0 && result.end_sequence == queue_.get_next_sequence()) {
     backlog_.raise_original_time(
@@ -478,8 +461,7 @@ void MessageLedger::acknowledge_damage(Instant now) {
 }
 
 void MessageLedger::load_message(Instant now, const StoredMessage* stored,
-                                 std::uint32_t lost_fingerprint,
-                                 const StoredOutcome* retained_outcome) {
+                                 std::uint32_t lost_fingerprint) {
   OutgoingMessage message{
       .is_cancelled = true, .is_silent = true, .fingerprint = {lost_fingerprint}};
   if (stored != nullptr) {
@@ -497,14 +479,6 @@ void MessageLedger::load_message(Instant now, const StoredMessage* stored,
         .saved_size = stored->payload.bytes.empty() ? 0 : stored->saved_size};
   }
   const std::uint64_t sequence = backlog_.get_first_sequence();
-  if (replay_.contains(sequence)) {
-    message.is_silent = true;
-    message.original_size = 0;
-    if (!replay_.load_message(sequence, retained_outcome)) {
-      message.payload = {};
-      message.is_cancelled = true;
-    }
-  }
   const std::optional<OutcomeRun> outcome = backlog_.take_first_message(message);
   queue_message(std::move(message));
   if (stored != nullptr) {
@@ -524,7 +498,6 @@ bool MessageLedger::apply_outcomes(Instant now, const OutcomeRun& run) {
     sequences.begin = message->sequence + 1;
     answer_message(now, *message, run);
   }
-  replay_.erase_damaged_sequences(run.sequences);
   return backlog_.add_outcomes(run, stored_sequence_) &&
          std::max(run.sequences.begin, stored_sequence_) >=
              std::min(run.sequences.end, next_sequence_);
@@ -565,12 +538,7 @@ void MessageLedger::answer_message(Instant now, const OutgoingMessage& message,
     cancellations_.remove_expiry(message);
   }
   queue_.mark_answered(outcome.sequence);
-  if (replay_.contains(outcome.sequence)) {
-    outcome = replay_.answer_message(std::move(outcome), run.verdict);
-  }
   if (context_.is_durable) {
-    outcome.outcome_time = is_retaining_ ? context_.outbox_clock.get_retention_time(now) : 0;
-    ++unsynced_outcome_count_;
     context_.outbox.add_record(now, connection_index_, {name_, std::move(outcome)});
   } else {
     complete_message(outcome);
@@ -588,9 +556,7 @@ void MessageLedger::report_outcome(const StoredOutcome& outcome) {
 
 void MessageLedger::add_audit_record(const StoredOutcome& outcome) {
   const OutgoingMessage& message = queue_.get_message(outcome.sequence);
-  if (AuditSink* audit = context_.audit;
-      audit != nullptr &&
-      (outcome.is_replayed ? outcome.changed_from.has_value() : !outcome.is_silent)) {
+  if (AuditSink* audit = context_.audit; audit != nullptr && !outcome.is_silent) {
     audit->add_record(
         {context_.sender_name, name_, get_message_id(outcome.sequence), outcome.tag,
          message.size + message.saved_size, outcome.outcome, outcome.rejection_code},
@@ -611,12 +577,8 @@ void MessageLedger::complete_message(const StoredOutcome& outcome) {
   } else {
     backlog_.erase_message(outcome.sequence);
   }
-  if (outcome.is_replayed) {
-    meter_.remove_message(0);
-    replay_.finish_message(get_accepted_id(outcome.sequence), outcome);
-  } else if (!outcome.is_silent) {
+  if (!outcome.is_silent) {
     meter_.remove_message(original_size);
-    max_finished_tag_ = std::max(max_finished_tag_.value_or(0), outcome.tag);
     statistics_.delivered_messages += outcome.outcome == Outcome::delivered ? 1 : 0;
     statistics_.delivered_bytes += outcome.outcome == Outcome::delivered ? size : 0;
     statistics_.rejected_messages += outcome.outcome == Outcome::rejected ? 1 : 0;
@@ -664,12 +626,7 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
   } else if (cancellation != nullptr && cancellation->sequences.begin == stored_sequence_) {
     handle_stored_sequence(now, nullptr);
   } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {
-    --unsynced_outcome_count_;
     complete_message(*outcome);
-  } else if (std::holds_alternative<StoredReopen>(record.change)) {
-    handle_replay_record(now, context_.retention.get_summary(name_).replayed_messages);
-  } else if (const auto* discard = std::get_if<StoredDiscard>(&record.change)) {
-    handle_replay_record(now, replay_.get_sequences().subtract(discard->sequences));
   } else if (const auto* request = std::get_if<StoredCancelRequest>(&record.change)) {
     cancellations_.handle_synced_request(*request);
   } else if (std::holds_alternative<StoredAttachState>(record.change)) {
@@ -713,7 +670,6 @@ void MessageLedger::finish_commit(Instant now) {
                                .peer_name = name_,
                                .ranges = std::exchange(stored_ranges_, {})});
   }
-  replay_.report_changes();
   signal_writable();
 }
 
@@ -861,10 +817,6 @@ void MessageLedger::close() {
 ConnectionStatistics MessageLedger::get_statistics(Instant now) const {
   ConnectionStatistics statistics = statistics_;
   statistics.peer_name = name_;
-  context_.retention.add_statistics(name_, context_.outbox_clock.get_retention_time(now),
-                                    statistics);
-  // Without a retention, the summary does not follow a replay that an earlier start has begun.
-  statistics.replay_pending_messages = replay_.get_sequences().count_values();
   statistics.buffered_bytes = budget_.get_used_charge();
   const BacklogReport report = meter_.make_report(now);
   statistics.pending_messages = report.message_count;

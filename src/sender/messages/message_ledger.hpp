@@ -4,7 +4,6 @@
 #include "sender/messages/backlog_meter.hpp"
 #include "sender/messages/cancellation_tracker.hpp"
 #include "sender/messages/payload_swapper.hpp"
-#include "sender/replay/replay_tracker.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -48,12 +47,10 @@ class MessageLedger {
     flush_expiry_time_ = expiry_time;
     return get_backlog_scope() == SendBudget::Scope::messages;
   }
-  /// Returns whether each accepted message below `end_sequence` has its completion, and is not
-  /// being replayed.
+  /// Returns whether each accepted message below `end_sequence` has its completion.
   bool is_flushed(std::uint64_t end_sequence) const {
     return !queue_.has_unreported_message(end_sequence) &&
-           !backlog_.has_message_below(end_sequence) &&
-           !replay_.get_sequences().find_first({0, end_sequence});
+           !backlog_.has_message_below(end_sequence);
   }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
@@ -100,22 +97,6 @@ class MessageLedger {
   bool has_excess_streams() const { return streams_.size() > max_stream_count_; }
   /// Lets attaches omit the finished streams. Call it before the first attach or message.
   void allow_stream_gaps();
-
-  ReplayTracker& get_replay() { return replay_; }
-  /// Returns whether the outbox keeps the connection's finished messages.
-  bool is_retaining() const { return is_retaining_; }
-  /// No finished message that the outbox does not retain has a higher tag.
-  std::optional<std::uint64_t> get_max_unretained_tag() const;
-  bool has_unsynced_outcomes() const { return unsynced_outcome_count_ != 0; }
-  /// Forgets the outcomes that have arrived for messages that are only in the outbox.
-  void drop_backlog_outcomes();
-  /// Follows `drop_backlog_outcomes`, and requires that all outcomes are synced. The connection
-  /// must not attach until `is_replay_plan_synced`. The window is then loaded again, as after a
-  /// start.
-  void apply_replay_plan(Instant now, const ReplayPlan& plan);
-  bool is_replay_plan_synced() const { return unsynced_replay_record_count_ == 0; }
-  /// No replay will reopen the finished messages among `sequences`.
-  void discard_finished_messages(Instant now, const IntervalSet& sequences);
 
   // For the OutboxScheduler.
   void handle_committed_record(Instant now, const OutboxRecord& record);
@@ -188,8 +169,7 @@ class MessageLedger {
   /// Moves the first message of the backlog to the window, as a cancellation unless `stored` has
   /// its payload. `lost_fingerprint` is that of a message whose record is destroyed, if it is
   /// known.
-  void load_message(Instant now, const StoredMessage* stored, std::uint32_t lost_fingerprint = 0,
-                    const StoredOutcome* retained_outcome = nullptr);
+  void load_message(Instant now, const StoredMessage* stored, std::uint32_t lost_fingerprint = 0);
   /// Returns what counts against the window for the next message to be read.
   SendBudget::Scope get_backlog_scope() const;
   std::uint64_t get_max_read_charge() const;
@@ -211,16 +191,6 @@ class MessageLedger {
   void add_audit_record(const StoredOutcome& outcome);
   void complete_message(const StoredOutcome& outcome);
   void signal_writable();
-  void add_discard_record(Instant now, const IntervalSet& sequences);
-  /// Returns whether each reopened message of `read` has a verdict or is intact in `result`. Passes
-  /// the others to the ReplayTracker, and appends the unreported ones among them to `damaged`.
-  bool check_replayed_messages(const OutboxRead& read, const OutboxReadResult& result,
-                               std::vector<StreamRange>& damaged);
-  /// Follows the commit of a reopening or a discard, which has left `replayed_sequences` reopened.
-  void handle_replay_record(Instant now, const IntervalSet& replayed_sequences);
-  /// Moves the pending messages of the window to the backlog. The caller then restarts the queue.
-  void unload_window(Instant now);
-  std::vector<StreamRange> list_ranges(const IntervalSet& sequences) const;
 
   SenderContext& context_;
   std::uint32_t connection_index_;
@@ -232,12 +202,6 @@ class MessageLedger {
   BacklogMeter meter_;
   CancellationTracker cancellations_{context_, connection_index_, name_, queue_, budget_};
   PayloadSwapper swapper_{queue_, budget_};
-  ReplayTracker replay_;
-  bool is_retaining_;
-  /// For earlier starts, it takes the last stored tag.
-  std::optional<std::uint64_t> max_finished_tag_;
-  std::uint64_t unsynced_outcome_count_ = 0;
-  std::uint32_t unsynced_replay_record_count_ = 0;
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
   /// Of the messages from `stored_sequence_` on.

@@ -14,8 +14,6 @@ struct OutboxRequest {
   bool is_repair = false;
   /// The connections whose backlogs are measured after the commit.
   std::set<std::string> measured_names;
-  /// Precedes a request of any kind. Empty without a retention.
-  std::optional<RetentionUpdate> retention_update;
 };
 
 struct OutboxResponse {
@@ -27,10 +25,29 @@ struct OutboxResponse {
   bool may_be_stored = false;
   /// For each of `OutboxRequest::measured_names`.
   std::map<std::string, StoredBacklog> backlogs;
-  RetentionSummaries retention_changes;
 };
 
 /// Blocks on the disk.
-OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& request);
+inline OutboxResponse execute_request(OutboxStore& store, const OutboxRequest& request) {
+  if (request.is_repair) {
+    return {store.repair_journal()};
+  }
+  if (request.read) {
+    Result<OutboxReadResult> result = store.read_messages(*request.read);
+    return result ? OutboxResponse{.read_result = std::move(*result)}
+                  : OutboxResponse{result.error()};
+  }
+  OutboxResponse response{.status = store.commit_records(request.records),
+                          .may_be_stored = store.may_hold_failed_commit()};
+  for (const OutboxRecord& record : request.records) {
+    if (const auto [entry, is_new] = response.usage.try_emplace(record.connection_name); is_new) {
+      entry->second = store.get_usage(record.connection_name);
+    }
+  }
+  for (const std::string& name : request.measured_names) {
+    response.backlogs[name] = store.measure_backlog(name);
+  }
+  return response;
+}
 
 }  // namespace pullwire

@@ -17,9 +17,7 @@ OutboxScheduler::OutboxScheduler(SenderContext& context, RecoveredOutbox recover
       unconnected_(std::move(recovered.connections)),
       has_damage_report_(!recovered.damage_report.text.empty()) {
   for (const auto& [name, connection] : unconnected_) {
-    context_.retention.set_summary(name, connection.retention);
-    if (!connection.pending_messages.empty() || !connection.outcomes.empty() ||
-        !connection.changed_outcomes.empty()) {
+    if (!connection.pending_messages.empty() || !connection.outcomes.empty()) {
       recovered_names_.push_back(name);
     }
   }
@@ -80,10 +78,6 @@ void OutboxScheduler::store_clock(Instant now) {
   }
 }
 
-Instant OutboxScheduler::get_eviction_time() const {
-  return context_.is_closed ? kNever : context_.retention.get_update_time();
-}
-
 bool OutboxScheduler::choose_read(Instant now, bool is_commit_due) {
   context_.may_need_read =
       context_.may_need_read && std::ranges::any_of(ledgers_, &MessageLedger::may_need_read);
@@ -129,27 +123,19 @@ const OutboxRequest* OutboxScheduler::take_request(Instant now) {
   const bool is_commit_due = context_.outbox.get_due_time() <= now;
   if (!choose_read(now, is_commit_due)) {
     // A commit also repairs the journal.
-    if (!std::exchange(is_repair_due_, false) && !is_commit_due && now < get_eviction_time()) {
+    if (!std::exchange(is_repair_due_, false) && !is_commit_due) {
       return nullptr;
     }
     request_ = is_commit_due ? OutboxRequest{.records = context_.outbox.take_batch(now),
                                              .measured_names = removal_names_}
                              : OutboxRequest{.is_repair = true};
   }
-  request_.retention_update =
-      context_.retention.make_update(now, context_.outbox_clock.get_retention_time(now));
   request_time_ = now;
   return &request_;
 }
 
 void OutboxScheduler::handle_response(Instant now, const OutboxResponse& response) {
   request_time_.reset();
-  if (response.status && request_.retention_update) {
-    context_.retention.confirm_update(*request_.retention_update);
-  }
-  for (const auto& [name, summary] : response.retention_changes) {
-    context_.retention.set_summary(name, summary);
-  }
   if (request_.read) {
     handle_read(now, *request_.read, response);
   } else if (!request_.is_repair) {
@@ -246,8 +232,7 @@ Instant OutboxScheduler::run_timers(Instant now) {
   const auto get_next_time = [now](Instant time) {
     return time > now ? time : now + kStorageStallTime;
   };
-  Instant deadline =
-      std::min(get_next_time(context_.outbox.get_due_time()), get_next_time(get_eviction_time()));
+  Instant deadline = get_next_time(context_.outbox.get_due_time());
   for (const auto& [index, retry_time] : read_retry_times_) {
     deadline = std::min(deadline, get_next_time(retry_time));
   }
@@ -268,8 +253,6 @@ std::vector<ConnectionStatistics> OutboxScheduler::list_unconnected_names(Instan
                                                now, connection.backlog.first_submit_time),
            .pending_messages = connection.pending_messages.count_values(),
            .pending_bytes = connection.backlog.byte_count});
-      context_.retention.add_statistics(name, context_.outbox_clock.get_retention_time(now),
-                                        statistics.back());
     }
   }
   return statistics;
@@ -284,15 +267,8 @@ Status OutboxScheduler::remove_entries(Instant now, const std::string& name,
   }
   RecoveredConnection& connection = entry->second;
   const Interval sequences{0, std::min(end_sequence, connection.next_sequence)};
-  for (const Interval& pending :
-       connection.pending_messages.intersect(sequences).subtract(connection.replayed_messages)) {
+  for (const Interval& pending : connection.pending_messages.intersect(sequences)) {
     connection.cancellations.insert(pending);
-  }
-  if (!connection.replayed_messages.empty() || !connection.retention.sequences.empty()) {
-    connection.replayed_messages.erase(sequences);
-    connection.retention.sequences.erase(sequences);
-    context_.outbox.add_record(now, OutboxWriter::kNoConnection,
-                               {name, StoredDiscard{make_interval_set(sequences)}});
   }
   connection.pending_messages.erase(sequences);
   connection.pending_tags.reset();

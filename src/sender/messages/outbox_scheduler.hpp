@@ -66,8 +66,6 @@ class OutboxScheduler {
   };
 
   void store_clock(Instant now);
-  /// Returns when an idle outbox needs a request in order to evict retained messages.
-  Instant get_eviction_time() const;
   /// Returns whether it has put a read for a connection with `priority` into `request_`.
   bool prepare_read(Instant now, Priority priority);
   /// Returns whether it has put a read into `request_`, which then precedes a commit that is due.

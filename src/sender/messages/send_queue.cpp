@@ -156,16 +156,6 @@ void SendQueue::skip_to(std::uint64_t sequence) {
   }
 }
 
-void SendQueue::restart_at(std::uint64_t sequence) {
-  SendQueue queue(sequence, priority_);
-  queue.announced_sequence_ = announced_sequence_;
-  queue.unordered_end_ = unordered_end_;
-  queue.accepted_sequence_ = accepted_sequence_;
-  queue.receiver_size_limit_ = receiver_size_limit_;
-  queue.stream_starts_ = std::move(stream_starts_);
-  *this = std::move(queue);
-}
-
 void SendQueue::cancel_message(std::uint64_t sequence, Cancellation cause) {
   OutgoingMessage& message = access_message(sequence);
   mark_acked(get_positions(message));

@@ -93,10 +93,8 @@ class SendQueue {
   }
   /// Returns whether an unordered message has yet to enter the queue.
   bool has_later_unordered() const { return unordered_end_ > next_sequence_; }
-  /// `end_sequence` is one past an unordered message of the connection.
-  void raise_unordered_end(std::uint64_t end_sequence) {
-    unordered_end_ = std::max(unordered_end_, end_sequence);
-  }
+  /// `end_sequence` is one past the connection's last unordered message.
+  void set_unordered_end(std::uint64_t end_sequence) { unordered_end_ = end_sequence; }
   /// The `max_message_size` of the latest receiver.
   std::uint64_t get_receiver_size_limit() const { return receiver_size_limit_; }
   void set_receiver_size_limit(std::uint64_t size) { receiver_size_limit_ = size; }
@@ -135,8 +133,6 @@ class SendQueue {
   void push_message(OutgoingMessage message);
   /// Counts the sequences up to `sequence` as completed. All messages must be stored.
   void skip_to(std::uint64_t sequence);
-  /// Removes all messages, and continues with `sequence`. No session may be using the queue.
-  void restart_at(std::uint64_t sequence);
   /// Stops sending the message and frees its payload. Without a `cause` it must not be stored yet,
   /// becomes silent, and is announced when it is stored.
   void cancel_message(std::uint64_t sequence, Cancellation cause = Cancellation::none);

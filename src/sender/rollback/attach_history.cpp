@@ -2,7 +2,6 @@
 
 #include <fmt/core.h>
 
-#include "base/interval_set_operations.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "wire/parameters.hpp"
 
@@ -31,55 +30,7 @@ enum class StateType : std::uint64_t {
   move = 31,
   former_store_end = 32,
   missing_tag = 33,
-  generation = 40,
-  generation_store_id = 41,
-  unreplayed_sequences = 42,
-  lineage = 44,
-  unlisted_losses = 45,
-  lineage_closed = 46,
-  failed_replays = 47,
-  former_lineage = 48,
-  former_sequences = 49,
-  answered_sequences = 50,
 };
-
-/// `state` is an AttachHistory::State.
-void read_replay_value(StateType type, ByteReader& value, auto& state) {
-  switch (type) {
-    case StateType::generation:
-      state.generation.value = value.read_varint();
-      break;
-    case StateType::generation_store_id:
-      state.generation.store_id = value.read_fixed<UniqueId>();
-      break;
-    case StateType::unreplayed_sequences:
-      state.generation.unreplayed_sequences = read_interval_set(value);
-      break;
-    case StateType::unlisted_losses:
-      state.unlisted_losses = read_interval_set(value);
-      break;
-    case StateType::failed_replays:
-      state.failed_replays = read_interval_set(value);
-      break;
-    case StateType::lineage_closed:
-      state.is_lineage_closed = true;
-      break;
-    case StateType::former_lineage:
-      state.former_lineage = read_lineage(value);
-      break;
-    case StateType::former_sequences:
-      state.former_sequences = read_interval_set(value);
-      break;
-    case StateType::answered_sequences:
-      state.answered_sequences = read_interval_set(value);
-      break;
-    case StateType::lineage:
-      state.lineage = read_lineage(value);
-      break;
-    default:
-      break;
-  }
-}
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
 constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
@@ -172,9 +123,6 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
       start_time_(now),
       wall_start_time_(context.read_wall_clock()) {
   ledger_.allow_stream_gaps();
-  if (!state_.generation.store_id) {
-    state_.generation.store_id = ledger.get_store_id();
-  }
   ledger_.set_ambiguous_sequences(state_.ambiguous_sequences);
   // A crash may have lost some of the moved messages, or the start of their stream.
   for (PendingMove& pending : state_.moves) {
@@ -256,76 +204,53 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::own_streams:
         state.own_streams.decode_streams(value);
         break;
-      default:
-        read_replay_value(type, value, state);
     }
   });
   return state;
 }
 
-std::vector<std::byte> AttachHistory::encode_state(const State& state) {
+std::vector<std::byte> AttachHistory::encode_state() const {
   ParameterWriter<StateType> writer;
-  writer.add_parameter(StateType::owner_token, state.owner_token);
-  writer.add_parameter(StateType::acknowledged_loss_id, state.acknowledged_loss_id);
-  if (state.outbox_behind) {
-    writer.add_parameter(StateType::outbox_behind, encode_rollback_report(*state.outbox_behind));
+  writer.add_parameter(StateType::owner_token, state_.owner_token);
+  writer.add_parameter(StateType::acknowledged_loss_id, state_.acknowledged_loss_id);
+  if (state_.outbox_behind) {
+    writer.add_parameter(StateType::outbox_behind, encode_rollback_report(*state_.outbox_behind));
   }
-  writer.add_flag(StateType::report_stored, state.is_report_stored);
-  writer.add_flag(StateType::report_acknowledged, state.is_report_acknowledged);
-  writer.add_parameter(StateType::tag_ceiling, state.tag_ceiling);
-  writer.add_parameter(StateType::missing_tag, state.missing_tag);
-  if (!state.group_record.empty()) {
-    writer.add_parameter(StateType::group_record, state.group_record);
+  writer.add_flag(StateType::report_stored, state_.is_report_stored);
+  writer.add_flag(StateType::report_acknowledged, state_.is_report_acknowledged);
+  writer.add_parameter(StateType::tag_ceiling, state_.tag_ceiling);
+  writer.add_parameter(StateType::missing_tag, state_.missing_tag);
+  if (!state_.group_record.empty()) {
+    writer.add_parameter(StateType::group_record, state_.group_record);
   }
-  for (const MessageId& end : state.reported_ends) {
+  for (const MessageId& end : state_.reported_ends) {
     ValueWriter value;
     value.write_id(end.stream_id);
     value.write_varint(end.sequence);
     writer.add_parameter(StateType::reported_end, value.take_bytes());
   }
-  writer.add_parameter(StateType::listed_streams, state.listed_streams.encode_streams());
-  writer.add_parameter(StateType::own_streams, state.own_streams.encode_streams());
-  for (const auto& [stream_id, tags] : state.further_tags) {
+  writer.add_parameter(StateType::listed_streams, state_.listed_streams.encode_streams());
+  writer.add_parameter(StateType::own_streams, state_.own_streams.encode_streams());
+  for (const auto& [stream_id, tags] : state_.further_tags) {
     ValueWriter value;
     value.write_id(stream_id);
     write_further_tags(value, tags);
     writer.add_parameter(StateType::further_tags, value.take_bytes());
   }
-  writer.add_parameter(StateType::verdicts, encode_verdict_summary(state.verdicts));
-  writer.add_flag(StateType::unnamed_report, state.has_unnamed_report);
-  if (!state.ambiguous_sequences.empty()) {
-    writer.add_parameter(StateType::ambiguous_sequences, state.ambiguous_sequences);
+  writer.add_parameter(StateType::verdicts, encode_verdict_summary(state_.verdicts));
+  writer.add_flag(StateType::unnamed_report, state_.has_unnamed_report);
+  if (!state_.ambiguous_sequences.empty()) {
+    writer.add_parameter(StateType::ambiguous_sequences, state_.ambiguous_sequences);
   }
-  if (state.former_store_end != 0) {
-    writer.add_parameter(StateType::former_store_end, state.former_store_end);
+  if (state_.former_store_end != 0) {
+    writer.add_parameter(StateType::former_store_end, state_.former_store_end);
   }
-  // The default is the generation 0 of the connection's stored store id.
-  if (state.generation.value != 0 || !state.generation.unreplayed_sequences.empty()) {
-    writer.add_parameter(StateType::generation, state.generation.value);
-    writer.add_parameter(StateType::generation_store_id, state.generation.store_id);
-    writer.add_parameter(StateType::unreplayed_sequences, state.generation.unreplayed_sequences);
-  }
-  if (!state.unlisted_losses.empty()) {
-    writer.add_parameter(StateType::unlisted_losses, state.unlisted_losses);
-  }
-  if (!state.failed_replays.empty()) {
-    writer.add_parameter(StateType::failed_replays, state.failed_replays);
-  }
-  writer.add_flag(StateType::lineage_closed, state.is_lineage_closed);
-  if (!state.lineage.empty()) {
-    writer.add_parameter(StateType::lineage, encode_lineage(state.lineage));
-  }
-  if (state.former_lineage) {
-    writer.add_parameter(StateType::former_lineage, encode_lineage(*state.former_lineage));
-    writer.add_parameter(StateType::former_sequences, state.former_sequences);
-    writer.add_parameter(StateType::answered_sequences, state.answered_sequences);
-  }
-  for (const PendingMove& pending : state.moves) {
+  for (const PendingMove& pending : state_.moves) {
     writer.add_parameter(StateType::move, encode_pending_move(pending));
   }
-  if (state.lease_extension != Duration()) {
+  if (state_.lease_extension != Duration()) {
     writer.add_parameter(StateType::lease_extension,
-                         static_cast<std::uint64_t>(state.lease_extension / 1s));
+                         static_cast<std::uint64_t>(state_.lease_extension / 1s));
   }
   return writer.take_bytes();
 }
@@ -345,7 +270,6 @@ void AttachHistory::record_store_change(Instant now) {
   state_.former_store_end = std::max(
       {state_.former_store_end, recovered_end_, ledger_.get_queue().get_announced_sequence()});
   add_ambiguous_sequences(now, ledger_.get_confirmed_sequences());
-  ledger_.discard_finished_messages(now, ledger_.get_confirmed_sequences());
   store_state(now);
 }
 
@@ -407,142 +331,6 @@ void AttachHistory::store_group_record(Instant now, std::vector<std::byte> recor
   store_state(now);
 }
 
-void AttachHistory::store_generation(Instant now, ConnectionGeneration generation) {
-  state_.generation = std::move(generation);
-  store_state(now);
-}
-
-void AttachHistory::close_lineage(Instant now) {
-  if (state_.lineage.empty() || std::exchange(state_.is_lineage_closed, true)) {
-    return;
-  }
-  state_.answered_sequences = limit_range_count(
-      unite_sets(ledger_.get_confirmed_sequences().subtract(state_.former_sequences),
-                 state_.answered_sequences),
-      kMaxOpenRangeCount);
-  if (!state_.answered_sequences.empty() && ledger_.get_replay().get_sequences().empty()) {
-    state_.former_lineage.reset();
-  }
-  IntervalSet& sequences = state_.lineage.back().open_sequences;
-  sequences = limit_range_count(sequences.subtract(ledger_.get_replay().get_sequences()),
-                                kMaxOpenRangeCount);
-  store_state(now);
-}
-
-void AttachHistory::restore_lineage(Instant now, const ConnectionLineage& store_lineage) {
-  if (state_.former_lineage && !state_.lineage.empty() &&
-      std::ranges::count(store_lineage, state_.lineage.back().generation,
-                         &LineageEntry::generation) == 0) {
-    extend_lineage(*state_.former_lineage, state_.lineage.back().generation,
-                   state_.answered_sequences);
-    state_.lineage = *std::exchange(state_.former_lineage, std::nullopt);
-    store_state(now);
-  }
-}
-
-void AttachHistory::replace_lineage(const AttachReply& reply) {
-  if (std::exchange(state_.is_lineage_closed, false)) {
-    if (!state_.former_lineage) {
-      state_.former_lineage = state_.lineage;
-      state_.answered_sequences = {};
-    }
-    state_.former_sequences = request_.confirmed;
-  }
-  if (ledger_.get_store_id() != reply.store_id || reply.lineage.empty() ||
-      state_.former_sequences.size() > kMaxOpenRangeCount) {
-    state_.former_lineage.reset();
-  }
-  state_.lineage = reply.lineage;
-}
-
-bool AttachHistory::record_failed_replays(Instant now) {
-  IntervalSet& unreplayed = state_.generation.unreplayed_sequences;
-  if (ledger_.get_replay().has_failed_sequences()) {
-    const IntervalSet failed = ledger_.get_replay().take_failed_sequences();
-    for (const Interval& range : failed) {
-      add_verdict(range, Verdict::forgotten);
-    }
-    unreplayed = unite_sets(unreplayed, failed);
-    state_.failed_replays = limit_range_count(
-        intersect_sets(unite_sets(state_.failed_replays, failed), state_.verdicts.unknown),
-        kMaxSummaryRangeCount);
-    store_state(now);
-    // If a later failover loses the verdict, the message is unreplayed again.
-    ledger_.discard_finished_messages(now, failed);
-  }
-  // The discard raises the bound on the lost tags.
-  return !unreplayed.empty() && ledger_.is_replay_plan_synced();
-}
-
-IntervalSet AttachHistory::list_failed_replays() const {
-  const IntervalSet listed = intersect_sets(state_.failed_replays, get_listed_sequences());
-  return intersect_sets(unite_sets(state_.generation.unreplayed_sequences, listed),
-                        state_.verdicts.unknown);
-}
-
-std::vector<std::byte> AttachHistory::reset_generation(std::span<const std::byte> attach_state) {
-  State state = decode_state(attach_state);
-  state.generation = {};
-  return encode_state(state);
-}
-
-IntervalSet AttachHistory::get_listed_sequences() const {
-  IntervalSet sequences;
-  for (const StreamRange& stream : request_.streams) {
-    sequences.insert(stream.sequences);
-  }
-  return sequences;
-}
-
-void AttachHistory::omit_lost_streams(AttachRequest& request) const {
-  const IntervalSet finished = intersect_sets(state_.unlisted_losses, request.confirmed);
-  std::erase_if(request.streams, [&](const StreamRange& stream) {
-    return finished.find_absent(stream.sequences.begin) >= stream.sequences.end;
-  });
-}
-
-void AttachHistory::add_moves(AttachRequest& request) {
-  const auto is_completed = [&](const PendingMove& pending) {
-    return pending.end_sequence <= ledger_.get_progress().completed_sequence;
-  };
-  // A store that lacks a move must record it again before a replay of its messages.
-  const IntervalSet& retained = context_.retention.get_summary(connection_name_).sequences;
-  std::erase_if(state_.moves, [&](const PendingMove& pending) {
-    return is_completed(pending) &&
-           !retained.find_first({pending.move.sequence, pending.end_sequence});
-  });
-  std::ranges::remove_copy_if(state_.moves, std::back_inserter(request.moves), is_completed);
-}
-
-void AttachHistory::add_generation(AttachRequest& request) const {
-  const auto& [store_id, generation, unreplayed_sequences] = state_.generation;
-  request.generation_store_id = store_id;
-  request.generation = generation;
-  request.min_generation = context_.highest_generations.get_generation(store_id);
-  request.lineage = state_.lineage;
-  request.is_retaining = ledger_.is_retaining();
-  request.unreplayed_sequences = unreplayed_sequences;
-  if (generation != 0) {
-    request.max_unreplayed_tag = ledger_.get_max_unretained_tag();
-  }
-  request.reopened_sequences =
-      limit_range_count(ledger_.get_replay().get_sequences(), kMaxReopenedRangeCount);
-}
-
-Error AttachHistory::describe_refusal(const AttachReply& reply) const {
-  AttachRequest request;
-  add_generation(request);
-  return make_refusal_error(request, reply.refusal.value().reason, reply.store_generation);
-}
-
-IntervalSet AttachHistory::list_lost_sequences(const RollbackReport& loss) const {
-  IntervalSet sequences;
-  for (const auto& [stream_id, range] : loss.lost_ranges) {
-    sequences.insert({range.begin, std::min(range.end, request_.get_listed_end(stream_id))});
-  }
-  return sequences;
-}
-
 bool AttachHistory::flags_resubmissions() const {
   // Unnamed outboxes in memory may be unrelated programs, whose tags have nothing in common.
   return context_.has_increasing_tags &&
@@ -574,11 +362,12 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .exposed_sequence = ledger_.get_exposed_sequence(),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
-  add_generation(request);
   state_.listed_streams.extend_request(request);
-  omit_lost_streams(request);
   request.verdicts = state_.verdicts;
-  add_moves(request);
+  std::erase_if(state_.moves, [&](const PendingMove& pending) {
+    return pending.end_sequence <= ledger_.get_progress().completed_sequence;
+  });
+  request.moves = state_.moves;
   request.abandoned_sequences = abandoned_sequences_ =
       abandoned_sequences_.subtract(request.confirmed);
   // The store takes a report for proof that the outbox will not lose it.
@@ -617,18 +406,12 @@ void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply)
 
 void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   ledger_.confirm_sender_name(now);
-  replace_lineage(reply);
   if (ledger_.get_store_id().value_or(reply.store_id) != reply.store_id) {
     record_store_change(now);
   }
   ledger_.set_receiver(now, reply.store_id, reply.max_message_size);
   flag_possible_repeats(now, reply);
   state_.owner_token = reply.owner_token;
-  state_.generation = {
-      reply.store_id, request_.generation,
-      state_.generation.unreplayed_sequences.subtract(request_.unreplayed_sequences)};
-  state_.unlisted_losses = unite_sets(
-      state_.unlisted_losses, request_.unreplayed_sequences.subtract(get_listed_sequences()));
   state_.is_report_stored |= request_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
   state_.own_streams.record_request(request_);
@@ -636,9 +419,10 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
     const IntervalSet confirmed = ledger_.get_confirmed_sequences();
     state_.verdicts.first_sequence = confirmed.empty() ? 0 : confirmed.back().end;
   }
-  const IntervalSet lost = list_lost_sequences(reply.receipts_lost.value_or(RollbackReport()));
-  for (const Interval& range : lost) {
-    add_verdict(range, Verdict::forgotten);
+  for (const StreamRange& range : reply.receipts_lost.value_or(RollbackReport()).lost_ranges) {
+    if (request_.get_listed_end(range.stream_id) != 0) {
+      add_verdict(range.sequences, Verdict::forgotten);
+    }
   }
   has_reply_ = true;
   if (!reply.group_connections.empty()) {
@@ -652,8 +436,6 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   if (const auto& loss = reply.receipts_lost;
       loss && loss->id != state_.acknowledged_loss_id && loss->id != reported_loss_id_) {
     reported_loss_id_ = loss->id;
-    // The application may send again what it has been told is lost, so no replay may bring it back.
-    ledger_.discard_finished_messages(now, lost);
     context_.events.push_back({.kind = EventKind::receipts_lost,
                                .peer_name = connection_name_,
                                .ranges = loss->lost_ranges});
@@ -833,7 +615,6 @@ void AttachHistory::report_outbox_behind() {
 }
 
 void AttachHistory::mark_reports_seen() {
-  ledger_.get_replay().mark_reports_seen();
   seen_loss_id_ = reported_loss_id_;
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
     seen_outbox_behind_id_ = state_.outbox_behind->id;
@@ -854,7 +635,7 @@ bool AttachHistory::acknowledge_reports(Instant now) {
   if (acknowledges_loss || acknowledges_behind) {
     store_state(now);
   }
-  return ledger_.get_replay().acknowledge_reports(now) || acknowledges_loss || acknowledges_behind;
+  return acknowledges_loss || acknowledges_behind;
 }
 
 }  // namespace pullwire

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "sender/messages/message_ledger.hpp"
-#include "sender/replay/connection_generation.hpp"
 #include "sender/rollback/listed_streams.hpp"
 #include "sender/rollback/own_streams.hpp"
 #include "wire/attach.hpp"
@@ -71,39 +70,6 @@ class AttachHistory {
   void restart_attaches() { has_reply_ = false; }
   std::uint64_t get_attach_number() const { return attach_number_; }
   void skip_attach_numbers(std::uint64_t count) { attach_number_ += count; }
-
-  const ConnectionGeneration& get_generation() const { return state_.generation; }
-  void store_generation(Instant now, ConnectionGeneration generation);
-  /// Returns whether another connection has seen a later promotion of the same store.
-  bool is_generation_superseded() const {
-    return state_.generation.value <
-           context_.highest_generations.get_generation(state_.generation.store_id);
-  }
-  /// These two take the attach state of a connection that is not open.
-  static ConnectionGeneration read_generation(std::span<const std::byte> attach_state) {
-    return decode_state(attach_state).generation;
-  }
-  /// Returns a state with the generation 0, so that the next attach follows the store's.
-  static std::vector<std::byte> reset_generation(std::span<const std::byte> attach_state);
-  /// These two describe `reply.refusal`.
-  Error describe_refusal(const AttachReply& reply) const;
-  std::vector<StreamRange> list_lost_ranges(const AttachReply& reply) const {
-    return split_by_stream(request_, reply.refusal.value().lost_sequences);
-  }
-  /// Returns the sequences of the streams in the latest request that was not a diagnostic.
-  IntervalSet get_listed_sequences() const;
-  /// Precedes a replay plan. The messages that are still reopened have had no outcome in the
-  /// generation that ends, so it has not made them diverge.
-  void close_lineage(Instant now);
-  /// Follows `close_lineage`. If `store_lineage` lacks the connection's latest generation, returns
-  /// to the former lineage, and adds that generation with the answered sequences as open.
-  void restore_lineage(Instant now, const ConnectionLineage& store_lineage);
-  /// Makes the ledger's failed replays unreplayed sequences, so that the store lists their loss.
-  /// Returns whether that needs a further attach, which may now start.
-  bool record_failed_replays(Instant now);
-  IntervalSet list_failed_replays() const;
-  /// Returns the sequence from which that request has omitted the confirmed ones.
-  std::uint64_t get_omitted_sequence() const { return omitted_sequence_; }
 
   /// Returns whether tags tell the messages that may be resubmissions.
   bool flags_resubmissions() const;
@@ -181,35 +147,11 @@ class AttachHistory {
     IntervalSet ambiguous_sequences;
     std::vector<PendingMove> moves;
     std::uint64_t former_store_end = 0;
-    ConnectionGeneration generation;
-    ConnectionLineage lineage;
-    /// Whether `close_lineage` has followed the latest reply.
-    bool is_lineage_closed = false;
-    /// The lineage that a reply after a promotion has replaced. It describes every outcome except
-    /// those of `answered_sequences`.
-    std::optional<ConnectionLineage> former_lineage;
-    /// The confirmed sequences at the first reply after the latest promotion.
-    IntervalSet former_sequences;
-    /// Covers the sequences confirmed between `former_lineage` and the latest `close_lineage`.
-    IntervalSet answered_sequences;
-    /// The unlisted sequences that a store has recorded as lost. It has no verdicts for them.
-    IntervalSet unlisted_losses;
-    /// Covers the failed replays in `verdicts.unknown`. Any promoted store may lack their losses.
-    IntervalSet failed_replays;
   };
 
-  void replace_lineage(const AttachReply& reply);
   static State decode_state(std::span<const std::byte> bytes);
-  static std::vector<std::byte> encode_state(const State& state);
-  void store_state(Instant now) { ledger_.store_attach_state(now, encode_state(state_)); }
-  /// A replay can make the outbox recover streams that an earlier start had forgotten.
-  void omit_lost_streams(AttachRequest& request) const;
-  /// Also forgets the moves that no later request can need.
-  void add_moves(AttachRequest& request);
-  void add_generation(AttachRequest& request) const;
-  /// Returns the sequences of `loss` that this outbox has in the same streams. The report may be
-  /// for a copy of the outbox, in which a stream is longer.
-  IntervalSet list_lost_sequences(const RollbackReport& loss) const;
+  std::vector<std::byte> encode_state() const;
+  void store_state(Instant now) { ledger_.store_attach_state(now, encode_state()); }
   /// Returns whether it has changed the summary.
   bool add_verdict(SequenceRange sequences, Verdict verdict);
   /// Drops the ambiguous sequences of finished streams, and joins the other completed ones.

@@ -80,9 +80,6 @@ class MemoryReceiptStore::Transaction final : public ReceiptTransaction {
   void exchange_row(RowMap::iterator entry, StoredRow& row) {
     std::swap(entry->second.version, row.version);
     std::swap(entry->second.value, row.value);
-    if (entry->first == kGenerationRowKey) {
-      store_.has_generation_row_ = !entry->second.value.empty();
-    }
     if (entry->second.value.empty()) {
       store_.rows_.erase(entry);
     }
@@ -108,7 +105,6 @@ void MemoryReceiptStore::restore_rows(RowMap rows) {
   const std::scoped_lock lock(streams_);
   streams_.flush_rows();
   rows_ = std::move(rows);
-  has_generation_row_ = rows_.contains(kGenerationRowKey);
 }
 
 void MemoryReceiptStore::set_incarnation(std::uint64_t incarnation) {

@@ -25,8 +25,6 @@ class MemoryReceiptStore final : public ReceiptStore {
   DecodedStreams& get_decoded_streams() { return streams_; }
   /// The caller holds a lock of `get_decoded_streams()`.
   std::uint64_t get_incarnation() const { return incarnation_; }
-  /// Requires a lock of the decoded streams.
-  bool has_generation_row() const { return has_generation_row_; }
 
   RowMap copy_rows() const;
   void restore_rows(RowMap rows);
@@ -40,7 +38,6 @@ class MemoryReceiptStore final : public ReceiptStore {
   bool is_shared_;
   RowMap rows_;
   std::uint64_t incarnation_ = 0;
-  bool has_generation_row_ = false;
   /// Also guards the two members above.
   mutable DecodedStreams streams_{rows_};
 };

@@ -1,6 +1,5 @@
 #include "store/fleet/fleet_reports.hpp"
 
-#include "pullwire/promotion.hpp"
 #include "store/fleet/member_loads.hpp"
 
 namespace pullwire {
@@ -135,7 +134,7 @@ Status apply_operation(const FleetOperation& operation, ReceiptTransaction& tran
   return delete_obsolete_rows(transaction, cache, new_counts, operation.time);
 }
 
-GatewayStatus make_status(const StoredGateway& gateway, std::uint64_t generation, WallTime now) {
+GatewayStatus make_status(const StoredGateway& gateway, WallTime now) {
   const GatewayRow& row = gateway.row;
   const GatewayReport& report = row.report;
   ConnectionKey names = decode_connection_key(gateway.key);
@@ -147,15 +146,7 @@ GatewayStatus make_status(const StoredGateway& gateway, std::uint64_t generation
                        .pending_messages = report.pending_message_count,
                        .pending_bytes = report.pending_byte_count,
                        .last_stored_tag = report.last_stored_tag,
-                       .version = report.version,
-                       .retained_messages = report.retained_message_count,
-                       .retained_bytes = report.retained_byte_count,
-                       .replay_pending_messages = report.replay_message_count,
-                       .replay_window = report.replay_window,
-                       .store_generation = report.store_generation};
-  // An outbox in memory ends with its sender, and then has nothing to compare.
-  status.promotion_pending =
-      report.store_generation < generation && (row.has_durable_outbox || !report.is_final);
+                       .version = report.version};
   if (report.pending_message_count != 0) {
     status.oldest_acceptance_time = row.contact_time - report.oldest_age;
     status.lag = report.oldest_age;
@@ -191,11 +182,6 @@ Result<std::vector<GatewayStatus>> read_gateways(ReceiptStore& store, WallTime n
     has_more = listed->front().size() == kRowsPerPage;
     range.begin = has_more ? listed->front().back().key + '\0' : "";
   }
-  // This read is last, so that a promotion during the listing makes no replay look complete.
-  const Result<StoreGeneration> generation = read_store_generation(store);
-  if (!generation) {
-    return generation.error();
-  }
   std::vector<GatewayStatus> statuses;
   for (auto begin = gateways.begin(); begin != gateways.end();) {
     const std::string prefix =
@@ -206,7 +192,7 @@ Result<std::vector<GatewayStatus>> read_gateways(ReceiptStore& store, WallTime n
     const std::span<const StoredGateway> outboxes(std::exchange(begin, end), end);
     for (const StoredGateway& outbox : outboxes) {
       if (!is_replaced(outbox, outboxes, now)) {
-        statuses.push_back(make_status(outbox, generation->generation, now));
+        statuses.push_back(make_status(outbox, now));
       }
     }
   }

@@ -25,9 +25,6 @@ inline std::uint64_t count_bytes(std::span<const ByteSpan> pieces) {
   return size;
 }
 
-/// Returns whether `error` is that of a full disk or an exhausted quota.
-bool is_space_error(const Error& error);
-
 /// Changes survive a power loss only after `write_durably` or `sync_data`.
 class File {
  public:

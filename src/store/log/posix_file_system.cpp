@@ -399,13 +399,6 @@ class PosixFileSystem final : public FileSystem {
 
 }  // namespace
 
-bool is_space_error(const Error& error) {
-  // `describe_errno` ends each message with the cause.
-  return std::ranges::any_of(std::array{ENOSPC, EDQUOT}, [&](int number) {
-    return error.message.ends_with(std::generic_category().message(number));
-  });
-}
-
 FileSystem& get_posix_file_system() {
   static PosixFileSystem file_system;
   return file_system;

@@ -8,7 +8,6 @@
 #include "store/outbox/fingerprint_copier.hpp"
 #include "store/outbox/outbox_reader.hpp"
 #include "store/outbox/outbox_recovery.hpp"
-#include "store/outbox/retention_manager.hpp"
 #include "store/outbox/withdrawal_file.hpp"
 #include "wire/stream_id.hpp"
 
@@ -40,9 +39,6 @@ struct Addition {
   /// The segments whose `fingerprints` the commit copies to the journal.
   std::vector<StoredSegment> copied_segments;
   std::vector<StoredFingerprints> fingerprints;
-  /// The outcomes, and what the commit adds in order to retain their messages.
-  std::vector<const StoredOutcome*> outcomes;
-  std::vector<RetentionRecord> retention_records;
 };
 
 /// By name, for each connection that has a record in the commit.
@@ -63,8 +59,6 @@ Additions collect_additions(std::span<const OutboxRecord> records, const OutboxS
           std::max(message->tag, message->keeps_higher_tag ? addition.last_tag.value_or(0) : 0);
     } else if (const auto* start = std::get_if<StreamStart>(&record.change)) {
       addition.stream = *start;
-    } else if (const auto* outcome = std::get_if<StoredOutcome>(&record.change)) {
-      addition.outcomes.push_back(outcome);
     } else if (const auto* last_tag = std::get_if<StoredLastTag>(&record.change)) {
       addition.last_tag = last_tag->tag;
     }
@@ -76,12 +70,6 @@ Additions collect_additions(std::span<const OutboxRecord> records, const OutboxS
 template <typename Handler>
 void visit_journal_records(std::span<const OutboxRecord> records, const Additions& additions,
                            const Handler& handle) {
-  // An outcome erases the resident that a retention record refers to.
-  for (const auto& entry : additions) {
-    for (const RetentionRecord& record : entry.second.retention_records) {
-      std::visit([&](const auto& change) { handle(entry.first, change); }, record);
-    }
-  }
   for (const OutboxRecord& record : records) {
     if (!holds_change<StoredMessage>(record) ||
         additions.at(record.connection_name).segments.empty()) {
@@ -115,23 +103,17 @@ RecoveredOutbox export_outbox(const OutboxState& state, OutboxReader& reader) {
 class DirectoryOutbox final : public OutboxStore {
  public:
   DirectoryOutbox(Log log, OutboxState state, const LogOptions& options,
-                  std::uint64_t segment_charge, const RetentionLimits& retention,
-                  std::uint64_t first_segment_id)
+                  std::uint64_t segment_charge, std::uint64_t first_segment_id)
       : log_(std::move(log)),
         state_(std::move(state)),
         reserve_size_(std::max(options.min_checkpoint_offset / 4, 2 * kLogBlockSize)),
         segment_charge_(segment_charge),
-        next_segment_id_(first_segment_id),
-        retention_(retention, state_, state_size_, log_.get_directory(), log_id_, next_segment_id_,
-                   reader_) {}
+        next_segment_id_(first_segment_id) {}
 
   Result<RecoveredOutbox> finish_opening(std::vector<std::uint64_t> unused_segment_ids) {
     unused_segment_ids_ = std::move(unused_segment_ids);
-    Status status = retention_.reconcile_files();
     // What was salvaged becomes durable with a commit.
-    if (status && !log_.get_description().damage.empty()) {
-      status = commit_to_journal({}, {});
-    }
+    Status status = log_.get_description().damage.empty() ? Status() : commit_to_journal({}, {});
     if (status && log_.get_version() != kOutboxFormat.version) {
       status = import_earlier_format();
     }
@@ -141,9 +123,6 @@ class DirectoryOutbox final : public OutboxStore {
       status = log_.get_directory().sync_entries();
     }
     status = status ? apply_withdrawals() : status;
-    if (const auto discards = retention_.list_opening_discards(); status && !discards.empty()) {
-      status = commit_records(discards);
-    }
     if (!status) {
       return status.error();
     }
@@ -152,8 +131,7 @@ class DirectoryOutbox final : public OutboxStore {
     RecoveredOutbox outbox = export_outbox(state_, reader_);
     for (auto& [name, connection] : outbox.connections) {
       if (outbox.usage[name] <= kMaxEagerUsage) {
-        auto tags =
-            read_tags(name, connection.pending_messages.subtract(connection.replayed_messages));
+        auto tags = read_tags(name, connection.pending_messages);
         connection.pending_tags = tags ? std::optional(std::move(*tags)) : std::nullopt;
       }
     }
@@ -161,25 +139,25 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   Status commit_records(std::span<const OutboxRecord> records) override {
-    Status status = attempt_commit(records, true);
-    // On a full disk the oldest retained messages make room, and then the new ones are not kept.
-    while (!status && is_space_error(status.error())) {
-      const bool has_evicted = retention_.evict_for_space();
-      if (may_hold_failed_commit_) {
-        break;
-      }
-      if (!has_evicted) {
-        return retention_.is_enabled() && std::ranges::any_of(records, holds_change<StoredOutcome>)
-                   ? attempt_commit(records, false)
-                   : status;
-      }
-      status = attempt_commit(records, true);
+    may_hold_failed_commit_ = false;
+    // The segments of a failed commit stay until another has replaced it, and must not pile up.
+    if (Status status = unused_segment_ids_.empty() ? Status() : commit_to_journal({}, {});
+        !status) {
+      may_hold_failed_commit_ = false;
+      return status;
+    }
+    may_hold_failed_commit_ = false;
+    Additions additions = collect_additions(records, state_);
+    Status status = write_segments(additions);
+    if (status) {
+      copy_fingerprints(records.size(), additions);
+      status = commit_to_journal(records, additions);
+    }
+    if (!status && !may_hold_failed_commit_) {
+      remove_unused_segments();
     }
     return status;
   }
-
-  void update_retention(const RetentionUpdate& update) override { retention_.update(update); }
-  RetentionSummaries take_retention_changes() override { return retention_.take_changes(); }
 
   bool may_hold_failed_commit() const override { return may_hold_failed_commit_; }
   std::uint64_t get_usage(const std::string& connection_name) const override {
@@ -220,53 +198,6 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
  private:
-  Status attempt_commit(std::span<const OutboxRecord> records, bool retains_messages) {
-    may_hold_failed_commit_ = false;
-    // The files of a failed commit stay until another has replaced it, and must not pile up.
-    const bool has_unused_files =
-        !unused_segment_ids_.empty() || retention_.has_uncommitted_files();
-    if (Status status = has_unused_files ? commit_to_journal({}, {}) : Status(); !status) {
-      may_hold_failed_commit_ = false;
-      return status;
-    }
-    may_hold_failed_commit_ = false;
-    Additions additions = collect_additions(records, state_);
-    Status status = write_segments(additions);
-    if (status) {
-      status = retain_messages(retains_messages, additions);
-    }
-    if (status && (!unused_segment_ids_.empty() || retention_.has_uncommitted_files())) {
-      status = log_.get_directory().sync_entries();
-    }
-    if (status) {
-      copy_fingerprints(records.size(), additions);
-      status = commit_to_journal(records, additions);
-    }
-    if (!status) {
-      retention_.fail_commit(may_hold_failed_commit_);
-    }
-    if (!status && !may_hold_failed_commit_) {
-      remove_unused_segments();
-    }
-    return status;
-  }
-
-  Status retain_messages(bool retains_messages, Additions& additions) {
-    // A message's commit delays its delivery, whereas an outcome's only delays its completion.
-    bool may_wait =
-        std::ranges::any_of(std::views::values(additions),
-                            [](const Addition& addition) { return !addition.messages.empty(); });
-    for (auto& [name, addition] : additions) {
-      auto records = retention_.prepare_commit(name, addition.outcomes, retains_messages, may_wait);
-      if (!records) {
-        return records.error();
-      }
-      addition.retention_records = std::move(*records);
-      may_wait |= retention_.has_written_block();
-    }
-    return {};
-  }
-
   /// Writes the state as a checkpoint of the current format. The earlier frames stay valid until
   /// that checkpoint is durable.
   Status import_earlier_format() {
@@ -310,7 +241,7 @@ class DirectoryOutbox final : public OutboxStore {
         }
       }
     }
-    return {};
+    return unused_segment_ids_.empty() ? Status() : log_.get_directory().sync_entries();
   }
 
   /// Writes the connection's resident and added messages, which have `charge` in all.
@@ -392,7 +323,7 @@ class DirectoryOutbox final : public OutboxStore {
 
   Status commit_to_journal(std::span<const OutboxRecord> records, const Additions& additions) {
     const FrameBody changes = encode_changes(records, additions);
-    if (Status status = reserve_space_for(records, additions, changes); !status) {
+    if (Status status = reserve_space_for(records, changes); !status) {
       return status;
     }
     if (Status status = log_.commit_changes(changes, state_size_,
@@ -406,9 +337,6 @@ class DirectoryOutbox final : public OutboxStore {
     for (const auto& [name, addition] : additions) {
       fingerprint_copiers_.at(name).finish_commit(state_.get_connection(name),
                                                   addition.copied_segments);
-      if (const auto entry = state_.connections.find(name); entry != state_.connections.end()) {
-        entry->second.get_retention().finish_commit();
-      }
     }
     visit_journal_records(records, additions, [this](const std::string& name, const auto& record) {
       state_.apply_record(name, record);
@@ -424,18 +352,14 @@ class DirectoryOutbox final : public OutboxStore {
     }
     state_size_ += state_.estimate_encoded_size(std::views::keys(additions));
     remove_unused_segments();
-    for (const std::string& name : std::views::keys(additions)) {
-      retention_.finish_connection_commit(name);
-    }
-    retention_.finish_commit();
     return {};
   }
 
   /// Returns whether `record` is an outcome that takes more of the journal than its message did.
   bool is_growing_outcome(const OutboxRecord& record) const {
     const auto* outcome = std::get_if<StoredOutcome>(&record.change);
-    if (outcome == nullptr || outcome->is_replayed) {
-      return outcome != nullptr && outcome->changed_from;
+    if (outcome == nullptr) {
+      return false;
     }
     const auto& residents = state_.get_connection(record.connection_name).get_residents();
     const auto message = residents.find(outcome->sequence);
@@ -445,8 +369,7 @@ class DirectoryOutbox final : public OutboxStore {
   }
 
   /// Messages leave room for outcomes, and outcomes for acknowledgements, which shrink the state.
-  Status reserve_space_for(std::span<const OutboxRecord> records, const Additions& additions,
-                           const FrameBody& changes) {
+  Status reserve_space_for(std::span<const OutboxRecord> records, const FrameBody& changes) {
     std::vector<ByteSpan> pieces;
     changes.append_pieces(pieces);
     const std::uint64_t size = get_required_size(state_size_ + count_bytes(pieces));
@@ -455,12 +378,7 @@ class DirectoryOutbox final : public OutboxStore {
     }
     const std::ptrdiff_t outcome_count =
         std::ranges::count_if(records, holds_change<StoredOutcome>);
-    Status status = log_.reserve_space(size + reserve_size_ / 2);
-    if (std::ranges::any_of(std::views::values(additions), [](const Addition& addition) {
-          return std::ranges::any_of(addition.retention_records, is_retaining_record);
-        })) {
-      return status;
-    }
+    const Status status = log_.reserve_space(size + reserve_size_ / 2);
     const bool is_exempt =
         std::ranges::none_of(records,
                              std::bind_front(&DirectoryOutbox::is_growing_outcome, this)) ||
@@ -483,8 +401,7 @@ class DirectoryOutbox final : public OutboxStore {
   /// The next opening removes what fails here.
   void remove_unused_segments() {
     for (const std::uint64_t id : std::exchange(unused_segment_ids_, {})) {
-      reader_.close_file(id);
-      retention_.close_file(id);
+      reader_.close_segment(id);
       std::ignore = log_.get_directory().remove_file(get_segment_name(id));
     }
   }
@@ -500,9 +417,7 @@ class DirectoryOutbox final : public OutboxStore {
   std::map<std::string, FingerprintCopier> fingerprint_copiers_;
   std::uint64_t reserve_size_;
   std::uint64_t segment_charge_;
-  /// Retained files take their ids from this too.
   std::uint64_t next_segment_id_;
-  RetentionManager retention_;
   /// The segment files that `state_` does not name.
   std::vector<std::uint64_t> unused_segment_ids_;
   bool may_hold_failed_commit_ = false;
@@ -516,7 +431,7 @@ Status check_journal_presence(FileSystem& file_system, const std::filesystem::pa
   if (!has_journal || *has_journal) {
     return {};
   }
-  if (const auto ids = list_file_ids(*files->directory, kSegmentSuffix); !ids || !ids->empty()) {
+  if (const auto ids = list_segments(*files->directory); !ids || !ids->empty()) {
     return ids ? Error{ErrorCode::corrupt_storage,
                        fmt::format("{} has segment files, but its file {} is missing",
                                    directory.string(), kOutboxFormat.get_file_name(0))}
@@ -542,8 +457,8 @@ struct InspectedOutbox {
 
 Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource& random,
                                            const std::filesystem::path& directory,
-                                           const LogOptions& options, std::uint64_t segment_charge,
-                                           const RetentionLimits& retention) {
+                                           const LogOptions& options,
+                                           std::uint64_t segment_charge) {
   if (Status status = check_journal_presence(file_system, directory); !status) {
     return status.error();
   }
@@ -559,9 +474,9 @@ Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource
   }
   OutboxIdentity identity{log->get_id(), recovery.get_state().names};
   // Random ids keep a journal from naming a segment of a copy of the outbox. No id is 0.
-  auto store = std::make_unique<DirectoryOutbox>(std::move(*log), std::move(recovery.get_state()),
-                                                 options, segment_charge, retention,
-                                                 random.draw_value<std::uint64_t>() / 2 + 1);
+  auto store =
+      std::make_unique<DirectoryOutbox>(std::move(*log), std::move(recovery.get_state()), options,
+                                        segment_charge, random.draw_value<std::uint64_t>() / 2 + 1);
   auto recovered = store->finish_opening(std::move(*unused_segment_ids));
   if (!recovered) {
     return recovered.error();
@@ -610,13 +525,6 @@ Result<OutboxInspection> inspect_outbox(FileSystem& file_system,
           opened ? recovery.finish_recovery(**opened, *log, StreamId()) : opened.error();
       !ids) {
     return ids.error();
-  }
-  const auto retained_ids = list_file_ids(**opened, kRetainedSuffix);
-  if (!retained_ids) {
-    return retained_ids.error();
-  }
-  for (auto& [name, connection] : recovery.get_state().connections) {
-    connection.get_retention().evict_missing_files(*retained_ids);
   }
   const auto withdrawals = read_withdrawal_file(**opened, log->log_id, recovery.get_state());
   if (!withdrawals) {

@@ -8,7 +8,6 @@
 #include "store/log/file_system.hpp"
 #include "store/log/log_types.hpp"
 #include "store/outbox/outbox_store.hpp"
-#include "store/outbox/retention_limits.hpp"
 
 namespace pullwire {
 
@@ -33,8 +32,7 @@ struct OpenedOutbox {
 Result<OpenedOutbox> open_directory_outbox(FileSystem& file_system, RandomSource& random,
                                            const std::filesystem::path& directory,
                                            const LogOptions& options = {},
-                                           std::uint64_t segment_charge = kMaxSegmentCharge,
-                                           const RetentionLimits& retention = {});
+                                           std::uint64_t segment_charge = kMaxSegmentCharge);
 
 /// Refuses `outbox` with `invalid_argument` if it has other names than `names`, and stores those
 /// that it lacks. An empty `names.outbox_name` keeps the stored one. An outbox that was used

@@ -14,8 +14,6 @@ enum class BlockKind : std::uint8_t {
   changes = 2,
   /// The whole segment file whose id is `number`.
   segment = 3,
-  /// A part of the file of retained messages whose id is `number`.
-  retained = 4,
 };
 
 /// The first byte of a block, which no record has.

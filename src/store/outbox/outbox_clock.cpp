@@ -28,17 +28,12 @@ OutboxClock::OutboxClock(const RecoveredOutbox& outbox, Instant now, WallTime wa
   std::uint64_t latest_time = stored_.time;
   for (const auto& [name, connection] : outbox.connections) {
     latest_time = std::max(latest_time, connection.backlog.last_submit_time);
-    start_retention_time_ = std::max({start_retention_time_, connection.retention.newest_time,
-                                      connection.retention.horizon_time.value_or(0)});
     is_legacy_time_unstored_ |= stored_.legacy_submit_time == 0 &&
-                                connection.pending_messages != connection.replayed_messages &&
+                                !connection.pending_messages.empty() &&
                                 connection.backlog.first_submit_time == 0;
   }
   if (latest_time != 0 && (start_time_ < latest_time || start_time_ - latest_time > kMaxDowntime)) {
     start_time_ = latest_time;
-  }
-  if (start_retention_time_ == 0) {
-    start_retention_time_ = start_time_;
   }
   if (is_legacy_time_unstored_) {
     stored_.legacy_submit_time = start_time_;
@@ -47,10 +42,6 @@ OutboxClock::OutboxClock(const RecoveredOutbox& outbox, Instant now, WallTime wa
 
 std::uint64_t OutboxClock::get_submit_time(Instant now) const {
   return start_time_ + to_microseconds(now - start_instant_);
-}
-
-std::uint64_t OutboxClock::get_retention_time(Instant now) const {
-  return start_retention_time_ + to_microseconds(now - start_instant_);
 }
 
 Instant OutboxClock::convert_submit_time(Instant now, std::uint64_t submit_time) const {

@@ -1,5 +1,4 @@
-// The clocks of an outbox's submit times and outcome times. See journal/backlog-statistics.md and
-// journal/retention.md.
+// The clock of an outbox's submit times. See journal/backlog-statistics.md.
 #pragma once
 
 #include "base/time.hpp"
@@ -8,8 +7,7 @@
 namespace pullwire {
 
 /// Counts microseconds. While a sender runs it follows the monotonic clock, so a step of the wall
-/// clock changes no age. The wall clock only measures the time between two runs, and only for
-/// submit times.
+/// clock changes no age. The wall clock only measures the time between two runs.
 class OutboxClock {
  public:
   /// Continues the clock of `outbox` at `now`, when the wall clock reads `wall_time`.
@@ -19,9 +17,6 @@ class OutboxClock {
   std::uint64_t get_submit_time(Instant now) const;
   /// Returns when a message was submitted, which may precede the start. It is not after `now`.
   Instant convert_submit_time(Instant now, std::uint64_t submit_time) const;
-  /// Returns the `StoredOutcome::outcome_time` of an outcome at `now`. This retention time resumes
-  /// at the latest stored one, so the difference of two never exceeds the time that has passed.
-  std::uint64_t get_retention_time(Instant now) const;
   /// Returns a record if the next opening would be wrong without it, as after a step of the wall
   /// clock. The caller must store it.
   std::optional<StoredClock> take_record(Instant now, WallTime wall_time);
@@ -30,7 +25,6 @@ class OutboxClock {
   StoredClock stored_;
   Instant start_instant_;
   std::uint64_t start_time_;
-  std::uint64_t start_retention_time_ = 0;
   bool is_legacy_time_unstored_ = false;
 };
 

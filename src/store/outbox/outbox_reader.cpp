@@ -27,27 +27,6 @@ void describe_message(PayloadCodec& codec, const StoredMessage& message, OutboxE
   }
 }
 
-void describe_outcome(const StoredOutcome& outcome, OutboxEntry& entry) {
-  entry.tag = outcome.tag;
-  entry.pending = false;
-  entry.outcome = outcome.outcome;
-  entry.rejection_code = outcome.rejection_code;
-  entry.rejection_reason = outcome.rejection_reason;
-  entry.reply = outcome.reply;
-  entry.cancellation = outcome.cancellation;
-}
-
-StoredMessage make_message_without_payload(const MessageHeader& header, Cancellation cancellation) {
-  return {.sequence = header.sequence,
-          .tag = header.tag,
-          .is_ordered = header.is_ordered,
-          .cancellation = cancellation,
-          .fingerprint = header.fingerprint,
-          .submit_time = header.submit_time,
-          .omitted_size = header.size,
-          .saved_size = header.saved_size};
-}
-
 /// Adds the copied fingerprints of the live messages from `first_sequence` on that `result` lacks.
 void add_lost_fingerprints(const ConnectionState& connection, std::uint64_t first_sequence,
                            OutboxReadResult& result) {
@@ -55,10 +34,9 @@ void add_lost_fingerprints(const ConnectionState& connection, std::uint64_t firs
   auto message = result.messages.begin();
   for (std::uint64_t sequence = connection.find_live_sequence(first_sequence);
        sequence < end_sequence; sequence = connection.find_live_sequence(sequence + 1)) {
-    message = std::find_if(message, result.messages.end(), [&](const StoredMessage& candidate) {
-      return candidate.sequence >= sequence;
-    });
-    if (message == result.messages.end() || message->sequence != sequence) {
+    if (message != result.messages.end() && message->sequence == sequence) {
+      ++message;
+    } else {
       result.fingerprints[sequence] = connection.get_copied_fingerprint(sequence);
     }
   }
@@ -67,7 +45,7 @@ void add_lost_fingerprints(const ConnectionState& connection, std::uint64_t firs
 }  // namespace
 
 Status OutboxReader::visit_messages(const std::string& connection_name, SequenceRange sequences,
-                                    const MessageVisitor& visit, bool skips_unreadable_blocks) {
+                                    const Visitor& visit, bool skips_unreadable_blocks) {
   const ConnectionState& connection = state_.get_connection(connection_name);
   const auto& segments = connection.get_segments();
   for (auto entry = segments.upper_bound(sequences.begin);
@@ -87,7 +65,7 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
          header != headers.end() && header->sequence < std::min(sequences.end, entry->first);
          ++header) {
       if (connection.find_live_sequence(header->sequence) == header->sequence &&
-          !visit(*header, {.segment = &segment})) {
+          !visit(*header, &segment)) {
         return {};
       }
     }
@@ -95,95 +73,36 @@ Status OutboxReader::visit_messages(const std::string& connection_name, Sequence
   const auto& residents = connection.get_residents();
   for (auto entry = residents.lower_bound(sequences.begin);
        entry != residents.end() && entry->first < sequences.end; ++entry) {
-    if (!visit(make_message_header(entry->second), {.message = &entry->second})) {
+    const auto size = static_cast<std::uint32_t>(entry->second.payload.bytes.size());
+    if (!visit({.sequence = entry->first,
+                .tag = entry->second.tag,
+                .is_ordered = entry->second.is_ordered,
+                .size = size,
+                .expiry_time = entry->second.expiry_time,
+                .fingerprint = entry->second.fingerprint,
+                .submit_time = entry->second.submit_time,
+                .saved_size = entry->second.saved_size},
+               nullptr)) {
       break;
     }
   }
   return {};
 }
 
-Status OutboxReader::visit_merged(const std::string& connection_name, SequenceRange sequences,
-                                  const IntervalSet& retained_sequences,
-                                  const MessageVisitor& visit, bool skips_unreadable_blocks) {
-  bool continues = true;
-  const MessageVisitor visit_and_note = [&](const MessageHeader& header,
-                                            const MessageSource& source) {
-    continues = visit(header, source);
-    return continues;
-  };
-  while (const std::optional<Interval> retained = retained_sequences.find_first(sequences)) {
-    Status status = sequences.begin == retained->begin
-                        ? Status()
-                        : visit_messages(connection_name, {sequences.begin, retained->begin},
-                                         visit_and_note, skips_unreadable_blocks);
-    if (status && continues) {
-      RetainedReader& reader =
-          retained_readers_
-              .try_emplace(connection_name, state_.get_connection(connection_name).get_retention(),
-                           directory_, log_id_)
-              .first->second;
-      status = reader.visit_messages(*retained, visit_and_note, skips_unreadable_blocks);
-    }
-    sequences.begin = retained->end;
-    if (!status || !continues || sequences.begin == sequences.end) {
-      return status;
-    }
-  }
-  return visit_messages(connection_name, sequences, visit, skips_unreadable_blocks);
-}
-
-RetainedMessage OutboxReader::read_finished_message(const std::string& connection_name,
-                                                    const StoredOutcome& outcome) {
-  const std::uint64_t sequence = outcome.sequence;
-  RetainedMessage retained{{.sequence = sequence, .tag = outcome.tag, .is_damaged = true}, outcome};
-  const auto read_message = [&](const MessageHeader& header, const MessageSource& source) {
-    if (Result<StoredMessage> message = source.read_message(header)) {
-      retained.message = std::move(*message);
-    }
-    if (source.retained_outcome != nullptr && outcome.is_replayed && !outcome.changed_from) {
-      retained.outcome = *source.retained_outcome;
-    }
-    return false;
-  };
-  std::ignore = visit_merged(connection_name, {sequence, sequence + 1},
-                             state_.get_connection(connection_name).get_retention().get_sequences(),
-                             read_message);
-  retained.outcome.outcome_time = outcome.outcome_time;
-  retained.outcome.is_replayed = false;
-  retained.outcome.changed_from.reset();
-  return retained;
-}
-
-Status OutboxReader::visit_retained(
-    const std::string& connection_name,
-    const std::function<void(const MessageId&, const StoredOutcome&)>& visit) {
-  const ConnectionState& connection = state_.get_connection(connection_name);
-  return RetainedReader(connection.get_retention(), directory_, log_id_)
-      .visit_messages(
-          {0, UINT64_MAX},
-          [&](const MessageHeader& header, const MessageSource& source) {
-            visit(connection.get_message_id(header.sequence), *source.retained_outcome);
-            return true;
-          },
-          is_inspection_);
-}
-
 Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
   const ConnectionState& connection = state_.get_connection(read.connection_name);
-  const RetentionState& retention = connection.get_retention();
+  const auto& residents = connection.get_residents();
   OutboxReadResult result{.end_sequence = read.sequences.end};
   std::uint64_t total_charge = 0;
   Status read_status;
-  const auto add_message = [&](const MessageHeader& header, const MessageSource& source) {
-    const StoredOutcome* outcome = source.retained_outcome;
+  const auto add_message = [&](const MessageHeader& header, const SegmentReader* segment) {
     Cancellation cancellation = connection.get_cancellation(header.sequence);
     if (cancellation == Cancellation::none && header.expiry_time != 0 &&
         header.expiry_time <= read.current_time) {
       cancellation = Cancellation::expired;
     }
-    const bool omits_payload = cancellation != Cancellation::none ||
-                               (outcome != nullptr && outcome->outcome != Outcome::delivered);
-    const std::uint64_t charge = get_message_charge(omits_payload ? 0 : header.size);
+    const std::uint64_t charge =
+        get_message_charge(cancellation == Cancellation::none ? header.size : 0);
     total_charge += charge;
     if (total_charge > read.max_charge &&
         !(read.may_first_exceed_bound && result.messages.empty())) {
@@ -192,14 +111,19 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
       result.next_submit_time = header.submit_time;
       return false;
     }
-    if (outcome != nullptr) {
-      result.retained_outcomes.emplace(header.sequence, *outcome);
-    }
-    if (omits_payload) {
-      result.messages.push_back(make_message_without_payload(header, cancellation));
+    if (cancellation != Cancellation::none) {
+      result.messages.push_back({.sequence = header.sequence,
+                                 .tag = header.tag,
+                                 .is_ordered = header.is_ordered,
+                                 .cancellation = cancellation,
+                                 .fingerprint = header.fingerprint,
+                                 .submit_time = header.submit_time,
+                                 .omitted_size = header.size,
+                                 .saved_size = header.saved_size});
       return true;
     }
-    Result<StoredMessage> message = source.read_message(header);
+    Result<StoredMessage> message =
+        segment != nullptr ? segment->read_message(header) : residents.at(header.sequence);
     if (!message) {
       read_status = message.error();
       return false;
@@ -208,37 +132,33 @@ Result<OutboxReadResult> OutboxReader::read_messages(const OutboxRead& read) {
     return true;
   };
   if (read.skips_unreadable_blocks) {
-    close_connection_files(read.connection_name);
+    open_segments_.erase(read.connection_name);
   }
-  Status status =
-      visit_merged(read.connection_name, read.sequences, retention.get_replayed_sequences(),
-                   add_message, read.skips_unreadable_blocks);
+  Status status = visit_messages(read.connection_name, read.sequences, add_message,
+                                 read.skips_unreadable_blocks);
   for (const std::uint64_t sequence : read.fingerprint_sequences) {
     std::uint32_t& fingerprint = result.fingerprints[sequence];
     fingerprint = connection.get_copied_fingerprint(sequence);
     const auto copy_fingerprint = [&](const MessageHeader& header,
-                                      const MessageSource& /*source*/) {
+                                      const SegmentReader* /*segment*/) {
       fingerprint = header.fingerprint;
       return true;
     };
-    status = status ? visit_merged(read.connection_name, {sequence, sequence + 1},
-                                   retention.get_sequences(), copy_fingerprint,
-                                   read.skips_unreadable_blocks)
+    status = status ? visit_messages(read.connection_name, {sequence, sequence + 1},
+                                     copy_fingerprint, read.skips_unreadable_blocks)
                     : status;
   }
   status = status ? read_status : status;
   if (!status || read.skips_unreadable_blocks) {
     // The next attempt opens the file again, and so notices if it was truncated or replaced.
-    close_connection_files(read.connection_name);
+    open_segments_.erase(read.connection_name);
   }
   if (!status) {
     if (result.messages.empty()) {
       return status.error();
     }
-    result = {.messages = std::move(result.messages),
-              .retained_outcomes = std::move(result.retained_outcomes)};
+    result = {.messages = std::move(result.messages)};
     result.end_sequence = result.messages.back().sequence + 1;
-    result.retained_outcomes.erase(result.end_sequence);
   }
   add_lost_fingerprints(connection, read.sequences.begin, result);
   return result;
@@ -250,11 +170,9 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
   const ConnectionState& connection = state_.get_connection(connection_name);
   const auto& outcomes = connection.get_outcomes();
   const auto first_outcome = outcomes.lower_bound(first_sequence);
-  const IntervalSet& replayed = connection.get_retention().get_replayed_sequences();
-  const std::uint64_t begin = std::min(
-      {replayed.find_first({first_sequence, UINT64_MAX}).value_or(Interval{UINT64_MAX}).begin,
-       connection.find_live_sequence(first_sequence), connection.get_next_sequence(),
-       first_outcome == outcomes.end() ? UINT64_MAX : first_outcome->first});
+  const std::uint64_t begin =
+      std::min({connection.find_live_sequence(first_sequence), connection.get_next_sequence(),
+                first_outcome == outcomes.end() ? UINT64_MAX : first_outcome->first});
   const std::uint64_t end = std::min(connection.get_next_sequence(), begin + kPageSequenceCount);
   OutboxRead read{connection_name, {begin, end}, kPageCharge, true, current_time};
   auto page = read_messages(read);
@@ -262,7 +180,7 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
   if (const std::uint64_t first = connection.find_live_sequence(begin);
       !page && is_inspection_ &&
       visit_messages(connection_name, {first, first + 1},
-                     [](const auto& /*header*/, const auto& /*source*/) { return true; })) {
+                     [](const auto& /*header*/, const auto* /*segment*/) { return true; })) {
     read.sequences.end = first + 1;
     read.skips_unreadable_blocks = true;
     page = read_messages(read);
@@ -277,22 +195,21 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
   for (std::uint64_t sequence = begin; sequence < page->end_sequence && saved_size < kPageCharge;
        ++sequence) {
     OutboxEntry entry{.id = connection.get_message_id(sequence)};
-    const bool has_message = message != page->messages.end() && message->sequence == sequence;
     if (const auto found = outcomes.find(sequence); found != outcomes.end()) {
-      describe_outcome(found->second, entry);
-    } else if (const auto retained = page->retained_outcomes.find(sequence);
-               retained != page->retained_outcomes.end() &&
-               retained->second.outcome != Outcome::delivered) {
-      // Only its verdict is sent again.
-      describe_outcome(retained->second, entry);
-    } else if (has_message) {
+      const StoredOutcome& outcome = found->second;
+      entry.tag = outcome.tag;
+      entry.pending = false;
+      entry.outcome = outcome.outcome;
+      entry.rejection_code = outcome.rejection_code;
+      entry.rejection_reason = outcome.rejection_reason;
+      entry.reply = outcome.reply;
+      entry.cancellation = outcome.cancellation;
+    } else if (message != page->messages.end() && message->sequence == sequence) {
       saved_size += message->saved_size;
-      describe_message(codec, *message, entry);
-    } else if (connection.find_live_sequence(sequence) != sequence &&
-               !replayed.contains(sequence)) {
+      describe_message(codec, *message++, entry);
+    } else if (connection.find_live_sequence(sequence) != sequence) {
       continue;
     }
-    message += has_message ? 1 : 0;
     entries.push_back(std::move(entry));
   }
   return entries;
@@ -300,18 +217,12 @@ Result<std::vector<OutboxEntry>> OutboxReader::read_entries(const std::string& c
 
 Status OutboxReader::visit_entries(const std::string& connection_name,
                                    const std::function<void(const OutboxEntry&)>& visit) {
-  const ConnectionState& connection = state_.get_connection(connection_name);
   for (std::uint64_t sequence = 0;;) {
     const auto entries = read_entries(connection_name, sequence);
     if (!entries || entries->empty()) {
       return entries ? Status() : entries.error();
     }
-    for (const OutboxEntry& entry : *entries) {
-      if (!connection.get_retention().get_replayed_sequences().contains(entry.id.sequence) ||
-          connection.get_outcomes().contains(entry.id.sequence)) {
-        visit(entry);
-      }
-    }
+    std::ranges::for_each(*entries, visit);
     sequence = entries->back().id.sequence + 1;
   }
 }
@@ -327,7 +238,7 @@ Result<std::vector<std::uint64_t>> OutboxReader::read_tags(const std::string& co
         tags.push_back(outcome->second.tag);
       }
     };
-    const auto add_message = [&](const MessageHeader& header, const MessageSource& /*source*/) {
+    const auto add_message = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
       add_outcomes_below(header.sequence);
       tags.push_back(header.tag);
       return true;
@@ -350,7 +261,7 @@ StoredBacklog OutboxReader::measure_backlog(const std::string& connection_name) 
         std::exchange(has_message, true) ? backlog.first_submit_time : submit_time;
     backlog.last_submit_time = std::max(backlog.last_submit_time, submit_time);
   };
-  const auto add_header = [&](const MessageHeader& header, const MessageSource& /*source*/) {
+  const auto add_header = [&](const MessageHeader& header, const SegmentReader* /*segment*/) {
     add_messages(header.size + header.saved_size, header.submit_time);
     return true;
   };
@@ -368,15 +279,7 @@ StoredBacklog OutboxReader::measure_backlog(const std::string& connection_name) 
   return backlog;
 }
 
-void OutboxReader::close_connection_files(const std::string& connection_name) {
-  open_segments_.erase(connection_name);
-  close_retained_files(connection_name);
-}
-
-void OutboxReader::close_file(std::uint64_t id) {
-  for (auto& [name, reader] : retained_readers_) {
-    reader.close_file(id);
-  }
+void OutboxReader::close_segment(std::uint64_t id) {
   std::erase_if(open_segments_, [id](const auto& entry) { return entry.second.get_id() == id; });
 }
 

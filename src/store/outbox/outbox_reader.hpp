@@ -3,7 +3,6 @@
 
 #include "store/outbox/outbox_segment.hpp"
 #include "store/outbox/outbox_state.hpp"
-#include "store/outbox/retained_reader.hpp"
 
 namespace pullwire {
 
@@ -22,35 +21,20 @@ class OutboxReader {
                                                 std::uint64_t current_time = 0);
   Result<std::vector<std::uint64_t>> read_tags(const std::string& connection_name,
                                                const IntervalSet& sequences);
-  /// Calls `visit` for each entry of the connection, oldest first. Omits the reopened messages
-  /// whose completions were acknowledged.
+  /// Calls `visit` for each entry of the connection, oldest first.
   Status visit_entries(const std::string& connection_name,
                        const std::function<void(const OutboxEntry&)>& visit);
   StoredBacklog measure_backlog(const std::string& connection_name);
-  /// Calls `visit` with the id and the latest outcome of each retained message, oldest first.
-  Status visit_retained(const std::string& connection_name,
-                        const std::function<void(const MessageId&, const StoredOutcome&)>& visit);
-  /// Returns what `outcome` leaves to be retained of its live or reopened message. That has its
-  /// payload even if it is cancelled, and is marked as damaged if it is lost or unreadable.
-  RetainedMessage read_finished_message(const std::string& connection_name,
-                                        const StoredOutcome& outcome);
 
-  /// Closes a segment or a retained file, whose space is otherwise not freed by its removal.
-  void close_file(std::uint64_t id);
-  /// Frees the headers of the connection's retained files.
-  void close_retained_files(const std::string& connection_name) {
-    retained_readers_.erase(connection_name);
-  }
+  /// Closes the segment's file, whose space is otherwise not freed by its removal.
+  void close_segment(std::uint64_t id);
 
  private:
-  /// Visits the live messages.
+  /// Gets a live message, and its segment unless it is resident. Returns whether to continue.
+  using Visitor = std::function<bool(const MessageHeader& header, const SegmentReader* segment)>;
+
   Status visit_messages(const std::string& connection_name, SequenceRange sequences,
-                        const MessageVisitor& visit, bool skips_unreadable_blocks = false);
-  /// Visits the live messages and those among `retained_sequences`, in sequence order.
-  Status visit_merged(const std::string& connection_name, SequenceRange sequences,
-                      const IntervalSet& retained_sequences, const MessageVisitor& visit,
-                      bool skips_unreadable_blocks = false);
-  void close_connection_files(const std::string& connection_name);
+                        const Visitor& visit, bool skips_unreadable_blocks = false);
 
   const OutboxState& state_;
   Directory& directory_;
@@ -58,8 +42,6 @@ class OutboxReader {
   bool is_inspection_;
   /// By connection name, the segment that was read last.
   std::map<std::string, SegmentReader> open_segments_;
-  /// By connection name.
-  std::map<std::string, RetainedReader> retained_readers_;
 };
 
 }  // namespace pullwire

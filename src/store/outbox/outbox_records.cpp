@@ -40,16 +40,6 @@ enum class RecordType : std::uint8_t {
   /// `timed_segment` with its saved size. A release that cannot decompress must refuse the journal.
   compressed_segment = 28,
   member_list = 29,
-  retained_message = 30,
-  retained_resident = 31,
-  retained_file = 32,
-  retention_status = 33,
-  reopen = 34,
-  replay_end = 35,
-  discard = 36,
-  retention_horizon = 37,
-  changed_outcome = 38,
-  change_acknowledgement = 39,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -76,18 +66,6 @@ std::uint64_t read_sequence(ByteReader& body) {
 SequenceRange read_range(ByteReader& body) {
   const std::uint64_t begin = body.read_varint(kMaxStoredCount);
   return {begin, begin + body.read_varint(kMaxStoredCount - begin)};
-}
-
-IntervalSet read_ranges(ByteReader& body) {
-  IntervalSet ranges;
-  for (std::uint64_t count = body.read_varint(body.get_remaining()); count > 0; --count) {
-    ranges.insert(read_range(body));
-  }
-  return ranges;
-}
-
-Outcome read_outcome(ByteReader& body) {
-  return static_cast<Outcome>(body.read_varint(static_cast<int>(Outcome::unknown)));
 }
 
 Cancellation read_cancellation(ByteReader& body) {
@@ -135,33 +113,9 @@ MessageHeader decode_message_header(ByteReader& body, std::uint64_t& payload_off
 StoredOutcome decode_outcome(ByteReader& body) {
   return {.sequence = read_sequence(body),
           .tag = body.read_varint(),
-          .outcome = read_outcome(body),
+          .outcome = static_cast<Outcome>(body.read_varint(static_cast<int>(Outcome::unknown))),
           .rejection_code = static_cast<std::uint32_t>(body.read_varint(UINT32_MAX)),
           .rejection_reason = read_text(body)};
-}
-
-StoredOutcome decode_extended_outcome(ByteReader& body) {
-  StoredOutcome outcome = decode_outcome(body);
-  outcome.reply = read_text(body);
-  outcome.is_reply_dropped = body.read_varint(1) == 1;
-  outcome.cancellation = read_cancellation(body);
-  return outcome;
-}
-
-StoredOutcome decode_retained_outcome(ByteReader& body) {
-  StoredOutcome outcome = decode_extended_outcome(body);
-  outcome.is_silent = body.read_varint(1) == 1;
-  outcome.outcome_time = body.read_varint();
-  return outcome;
-}
-
-RetainedHeader decode_retained_header(ByteReader& body, std::uint64_t& payload_offset) {
-  RetainedHeader retained{decode_message_header(body, payload_offset),
-                          decode_retained_outcome(body)};
-  if (retained.header.sequence != retained.outcome.sequence) {
-    body.mark_invalid();
-  }
-  return retained;
 }
 
 StoredSegment decode_segment(RecordType type, ByteReader& body) {
@@ -189,48 +143,6 @@ StoredFingerprints decode_fingerprints(ByteReader& body) {
   return fingerprints;
 }
 
-DecodedRecord decode_retention_record(RecordType type, ByteReader& body,
-                                      std::uint64_t& payload_offset) {
-  switch (type) {
-    case RecordType::retained_message:
-      return decode_retained_header(body, payload_offset);
-    case RecordType::retained_resident:
-      return RetainedResident{decode_retained_outcome(body)};
-    case RecordType::retained_file:
-      return RetainedFile{body.read_fixed<std::uint64_t>(),
-                          body.read_varint(kMaxStoredCount),
-                          body.read_varint(),
-                          body.read_varint(),
-                          body.read_varint(),
-                          body.read_varint(),
-                          read_ranges(body)};
-    case RecordType::retention_status:
-      return RetentionStatus{body.read_varint(),
-                             {read_optional(body), read_optional(body)},
-                             read_ranges(body),
-                             read_ranges(body)};
-    case RecordType::retention_horizon:
-      return RetentionHorizon{read_optional(body), read_optional(body)};
-    case RecordType::reopen:
-      return StoredReopen{read_ranges(body)};
-    case RecordType::replay_end:
-      return StoredOutcome{.sequence = read_sequence(body), .is_replayed = true};
-    case RecordType::discard:
-      return StoredDiscard{read_ranges(body)};
-    case RecordType::changed_outcome: {
-      StoredOutcome outcome = decode_extended_outcome(body);
-      outcome.is_replayed = true;
-      outcome.changed_from = read_outcome(body);
-      return outcome;
-    }
-    case RecordType::change_acknowledgement:
-      return StoredChangeAcknowledgement{read_sequence(body)};
-    default:
-      body.mark_invalid();
-      return {};
-  }
-}
-
 DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& payload_offset) {
   switch (type) {
     case RecordType::stream_start:
@@ -239,8 +151,13 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return decode_legacy_message(body);
     case RecordType::outcome:
       return decode_outcome(body);
-    case RecordType::extended_outcome:
-      return decode_extended_outcome(body);
+    case RecordType::extended_outcome: {
+      StoredOutcome outcome = decode_outcome(body);
+      outcome.reply = read_text(body);
+      outcome.is_reply_dropped = body.read_varint(1) == 1;
+      outcome.cancellation = read_cancellation(body);
+      return outcome;
+    }
     case RecordType::acknowledgement:
       return StoredAcknowledgement{read_sequence(body)};
     case RecordType::receipt_store_id:
@@ -284,7 +201,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
     case RecordType::fingerprints:
       return decode_fingerprints(body);
     default:
-      return decode_retention_record(type, body, payload_offset);
+      body.mark_invalid();
+      return {};
   }
 }
 
@@ -324,19 +242,6 @@ StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload)
           .saved_size = header.saved_size};
 }
 
-MessageHeader make_message_header(const StoredMessage& message) {
-  return {.sequence = message.sequence,
-          .tag = message.tag,
-          .is_ordered = message.is_ordered,
-          .is_damaged = message.is_damaged,
-          .size = static_cast<std::uint32_t>(message.payload.bytes.size()),
-          .has_headers = message.has_headers,
-          .expiry_time = message.expiry_time,
-          .fingerprint = message.fingerprint,
-          .submit_time = message.submit_time,
-          .saved_size = message.saved_size};
-}
-
 SharedPayload copy_payload(ByteSpan bytes) {
   auto copy = std::make_shared<const std::vector<std::byte>>(bytes.begin(), bytes.end());
   return {*copy, copy};
@@ -358,10 +263,6 @@ void RecordEncoder::add_record(const StreamStart& start) {
 
 void RecordEncoder::add_record(const StoredMessage& message) {
   records_.write_fixed(RecordType::message_header);
-  write_message(message);
-}
-
-void RecordEncoder::write_message(const StoredMessage& message) {
   records_.write_varint(message.sequence);
   records_.write_varint(message.tag);
   records_.write_varint(
@@ -388,17 +289,6 @@ void RecordEncoder::write_message(const StoredMessage& message) {
 }
 
 void RecordEncoder::add_record(const StoredOutcome& outcome) {
-  if (outcome.is_replayed && outcome.changed_from) {
-    records_.write_fixed(RecordType::changed_outcome);
-    write_outcome(outcome, true);
-    records_.write_fixed(*outcome.changed_from);
-    return;
-  }
-  if (outcome.is_replayed) {
-    records_.write_fixed(RecordType::replay_end);
-    records_.write_varint(outcome.sequence);
-    return;
-  }
   if (outcome.is_silent) {
     add_record(StoredAcknowledgement{outcome.sequence});
     return;
@@ -406,10 +296,6 @@ void RecordEncoder::add_record(const StoredOutcome& outcome) {
   const bool is_extended = !outcome.reply.empty() || outcome.is_reply_dropped ||
                            outcome.cancellation != Cancellation::none;
   records_.write_fixed(is_extended ? RecordType::extended_outcome : RecordType::outcome);
-  write_outcome(outcome, is_extended);
-}
-
-void RecordEncoder::write_outcome(const StoredOutcome& outcome, bool is_extended) {
   records_.write_varint(outcome.sequence);
   records_.write_varint(outcome.tag);
   records_.write_fixed(outcome.outcome);
@@ -450,12 +336,14 @@ void RecordEncoder::add_record(const StoredReceiptStoreId& store) {
 
 void RecordEncoder::add_record(const StoredAttachState& state) {
   records_.write_fixed(RecordType::attach_state);
-  write_opaque_bytes(state.bytes);
+  records_.write_varint(state.bytes.size());
+  records_.copy_bytes(state.bytes);
 }
 
 void RecordEncoder::add_record(const StoredMemberList& list) {
   records_.write_fixed(RecordType::member_list);
-  write_opaque_bytes(list.bytes);
+  records_.write_varint(list.bytes.size());
+  records_.copy_bytes(list.bytes);
 }
 
 void RecordEncoder::add_record(const OutboxNames& names) {
@@ -515,58 +403,6 @@ void RecordEncoder::add_record(const StoredFingerprints& fingerprints) {
   records_.copy_bytes(std::as_bytes(std::span(fingerprints.values)));
 }
 
-void RecordEncoder::add_record(const StoredReopen& reopen) {
-  records_.write_fixed(RecordType::reopen);
-  write_ranges(reopen.sequences);
-}
-
-void RecordEncoder::add_record(const StoredDiscard& discard) {
-  records_.write_fixed(RecordType::discard);
-  write_ranges(discard.sequences);
-}
-
-void RecordEncoder::add_record(const RetainedMessage& retained) {
-  records_.write_fixed(RecordType::retained_message);
-  write_message(retained.message);
-  write_retained_outcome(retained.outcome);
-}
-
-void RecordEncoder::add_record(const RetainedResident& retained) {
-  records_.write_fixed(RecordType::retained_resident);
-  write_retained_outcome(retained.outcome);
-}
-
-void RecordEncoder::add_record(const RetainedFile& file) {
-  records_.write_fixed(RecordType::retained_file);
-  records_.write_fixed(file.id);
-  records_.write_varint(file.size);
-  records_.write_varint(file.first_time);
-  records_.write_varint(file.last_time);
-  records_.write_varint(file.max_tag);
-  records_.write_varint(file.unordered_end);
-  write_ranges(file.sequences);
-}
-
-void RecordEncoder::add_record(const RetentionStatus& status) {
-  records_.write_fixed(RecordType::retention_status);
-  records_.write_varint(status.revision);
-  records_.write_optional(status.horizon.time);
-  records_.write_optional(status.horizon.max_tag);
-  write_ranges(status.evicted_sequences);
-  write_ranges(status.replayed_sequences);
-}
-
-void RecordEncoder::add_record(const RetentionHorizon& horizon) {
-  records_.write_fixed(RecordType::retention_horizon);
-  records_.write_optional(horizon.time);
-  records_.write_optional(horizon.max_tag);
-}
-
-void RecordEncoder::add_record(const StoredChangeAcknowledgement& acknowledgement) {
-  records_.write_fixed(RecordType::change_acknowledgement);
-  records_.write_varint(acknowledgement.sequence);
-}
-
 std::vector<ByteSpan> RecordEncoder::get_records() const {
   std::vector<ByteSpan> pieces;
   records_.append_pieces(pieces);
@@ -576,26 +412,6 @@ std::vector<ByteSpan> RecordEncoder::get_records() const {
 void RecordEncoder::write_range(SequenceRange range) {
   records_.write_varint(range.begin);
   records_.write_varint(range.end - range.begin);
-}
-
-void RecordEncoder::write_ranges(const IntervalSet& ranges) {
-  // A caller may leave the last range open.
-  const IntervalSet readable_ranges = ranges.intersect({0, kMaxStoredCount});
-  records_.write_varint(readable_ranges.size());
-  for (const Interval& range : readable_ranges) {
-    write_range(range);
-  }
-}
-
-void RecordEncoder::write_opaque_bytes(ByteSpan bytes) {
-  records_.write_varint(bytes.size());
-  records_.copy_bytes(bytes);
-}
-
-void RecordEncoder::write_retained_outcome(const StoredOutcome& outcome) {
-  write_outcome(outcome, true);
-  records_.write_varint(outcome.is_silent ? 1 : 0);
-  records_.write_varint(outcome.outcome_time);
 }
 
 }  // namespace pullwire

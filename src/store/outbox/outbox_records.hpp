@@ -57,64 +57,12 @@ struct LegacyPosition {
   std::optional<std::uint64_t> last_stored_tag;
 };
 
-/// A finished message and its latest outcome.
-struct RetainedMessage {
-  /// Marked as damaged if only the outcome is known.
-  StoredMessage message;
-  StoredOutcome outcome;
-};
-
-/// A RetainedMessage whose payload is among those of its block.
-struct RetainedHeader {
-  MessageHeader header;
-  StoredOutcome outcome;
-};
-
-/// Retains the journal's message that has this outcome. It precedes the StoredOutcome.
-struct RetainedResident {
-  StoredOutcome outcome;
-};
-
-/// Moves `sequences` from the journal and from other files to a file of retained messages. Replaces
-/// the previous record with the same `id`.
-struct RetainedFile {
-  std::uint64_t id = 0;
-  std::uint64_t size = 0;
-  /// The lowest and the highest `outcome_time` in the file.
-  std::uint64_t first_time = 0;
-  std::uint64_t last_time = 0;
-  std::uint64_t max_tag = 0;
-  /// One past its last unordered message, or 0.
-  std::uint64_t unordered_end = 0;
-  IntervalSet sequences;
-};
-
-/// Describes finished messages that are not retained. It never lowers an earlier value.
-struct RetentionHorizon {
-  /// Their latest `outcome_time`. If it is empty, that time is unknown from now on.
-  std::optional<std::uint64_t> time;
-  std::optional<std::uint64_t> max_tag;
-};
-
-/// Restates the retention of a connection.
-struct RetentionStatus {
-  /// Counts the StoredReopen and StoredDiscard records, and so shows that damage has destroyed one.
-  std::uint64_t revision = 0;
-  RetentionHorizon horizon;
-  /// What was evicted since the connection's previous commit.
-  IntervalSet evicted_sequences;
-  /// Some or all of the reopened messages.
-  IntervalSet replayed_sequences;
-};
-
 using DecodedRecord =
     std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement,
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
                  LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-                 StoredFingerprints, StoredMemberList, StoredReopen, StoredDiscard, RetainedHeader,
-                 RetainedResident, RetainedFile, RetentionHorizon, RetentionStatus,
-                 StoredChangeAcknowledgement>;
+                 StoredFingerprints, StoredMemberList>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -124,8 +72,6 @@ void decode_outbox_records(
 
 /// Returns the message of `header`, marked as damaged unless `payload` has its size and checksum.
 StoredMessage verify_payload(const MessageHeader& header, SharedPayload payload);
-/// Returns the header of a message that is in memory. It has no checksum and no offset.
-MessageHeader make_message_header(const StoredMessage& message);
 SharedPayload copy_payload(ByteSpan bytes);
 
 /// Accumulates records, and keeps the payloads of messages apart without copying them.
@@ -151,14 +97,6 @@ class RecordEncoder {
   void add_record(const StoredSegment& segment);
   void add_record(const StoredSettlement& settlement);
   void add_record(const StoredFingerprints& fingerprints);
-  void add_record(const StoredReopen& reopen);
-  void add_record(const StoredDiscard& discard);
-  void add_record(const RetainedMessage& retained);
-  void add_record(const RetainedResident& retained);
-  void add_record(const RetainedFile& file);
-  void add_record(const RetentionHorizon& horizon);
-  void add_record(const RetentionStatus& status);
-  void add_record(const StoredChangeAcknowledgement& acknowledgement);
 
   /// Both refer to the encoder and to the records' payloads.
   std::vector<ByteSpan> get_records() const;
@@ -166,11 +104,6 @@ class RecordEncoder {
 
  private:
   void write_range(SequenceRange range);
-  void write_ranges(const IntervalSet& ranges);
-  void write_opaque_bytes(ByteSpan bytes);
-  void write_message(const StoredMessage& message);
-  void write_outcome(const StoredOutcome& outcome, bool is_extended);
-  void write_retained_outcome(const StoredOutcome& outcome);
 
   FrameBody records_;
   std::vector<ByteSpan> payloads_;

@@ -16,11 +16,6 @@ ByteSpan get_clipped_range(ByteSpan bytes, std::uint64_t offset, std::uint64_t s
   return bytes.first(std::min<std::uint64_t>(size, bytes.size()));
 }
 
-StoredMessage copy_message(const MessageHeader& header, ByteSpan payloads) {
-  return verify_payload(
-      header, copy_payload(get_clipped_range(payloads, header.payload_offset, header.size)));
-}
-
 std::vector<std::uint64_t> select_unknown_segments(const OutboxState& state,
                                                    std::vector<std::uint64_t> ids) {
   std::set<std::uint64_t> known_ids;
@@ -35,14 +30,14 @@ std::vector<std::uint64_t> select_unknown_segments(const OutboxState& state,
 
 }  // namespace
 
-Result<std::vector<std::uint64_t>> list_file_ids(Directory& directory, std::string_view suffix) {
+Result<std::vector<std::uint64_t>> list_segments(Directory& directory) {
   const auto names = directory.list_files();
   if (!names) {
     return names.error();
   }
   std::vector<std::uint64_t> ids;
   for (const std::string& name : *names) {
-    if (const std::optional<std::uint64_t> id = parse_file_name(name, suffix)) {
+    if (const std::optional<std::uint64_t> id = parse_segment_name(name)) {
       ids.push_back(*id);
     }
   }
@@ -63,10 +58,8 @@ bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
   decode_outbox_records(reader, [&](const std::string& name, const DecodedRecord& decoded) {
     const auto apply_record = [&]<typename Record>(const Record& record) {
       if constexpr (std::is_same_v<Record, MessageHeader>) {
-        state_.apply_record(name, copy_message(record, payloads));
-      } else if constexpr (std::is_same_v<Record, RetainedHeader>) {
-        state_.apply_record(name,
-                            RetainedMessage{copy_message(record.header, payloads), record.outcome});
+        const ByteSpan payload = get_clipped_range(payloads, record.payload_offset, record.size);
+        state_.apply_record(name, verify_payload(record, copy_payload(payload)));
       } else {
         state_.apply_record(name, record);
       }
@@ -173,7 +166,7 @@ Status OutboxRecovery::adopt_segments(Directory& directory, const UniqueId& log_
 Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& directory,
                                                                    const LogDescription& log,
                                                                    const StreamId& random_id) {
-  const auto ids = list_file_ids(directory, kSegmentSuffix);
+  const auto ids = list_segments(directory);
   if (!ids) {
     return ids.error();
   }
@@ -196,7 +189,6 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
   report.resize(std::min(report.size(), kMaxDamageReportSize));
   std::vector<std::uint64_t> dead_ids;
   for (auto& [name, connection] : state_.connections) {
-    connection.discard_unknown_retention();
     connection.collect_garbage(dead_ids);
   }
   return select_unknown_segments(state_, *ids);

@@ -46,7 +46,7 @@ class OutboxRecovery {
   std::map<std::string, std::uint64_t> uncertain_begins_;
 };
 
-/// Returns the ids of the files `outbox.ID` + `suffix` in `directory`, in ascending order.
-Result<std::vector<std::uint64_t>> list_file_ids(Directory& directory, std::string_view suffix);
+/// Returns the ids of the segment files in `directory`.
+Result<std::vector<std::uint64_t>> list_segments(Directory& directory);
 
 }  // namespace pullwire

@@ -23,15 +23,15 @@ void add_message(StoredSegment& segment, const auto& message, std::uint64_t size
 
 }  // namespace
 
-std::string make_file_name(std::uint64_t id, std::string_view suffix) {
-  return fmt::format("{}{:016x}{}", kNamePrefix, id, suffix);
+std::string get_segment_name(std::uint64_t id) {
+  return fmt::format("{}{:016x}.segment", kNamePrefix, id);
 }
 
-std::optional<std::uint64_t> parse_file_name(std::string_view name, std::string_view suffix) {
+std::optional<std::uint64_t> parse_segment_name(std::string_view name) {
   std::uint64_t id = 0;
   const std::string_view digits = name.substr(std::min(name.size(), kNamePrefix.size()));
   std::from_chars(digits.begin(), digits.end(), id, 16);
-  return name == make_file_name(id, suffix) ? std::optional(id) : std::nullopt;
+  return name == get_segment_name(id) ? std::optional(id) : std::nullopt;
 }
 
 Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
@@ -165,13 +165,8 @@ StoredSegment SegmentReader::describe_segment() const {
 }
 
 Result<StoredMessage> SegmentReader::read_message(const MessageHeader& header) const {
-  return read_payload(header, payload_offset_ + header.payload_offset, file_size_,
-                      std::bind_front(&SegmentReader::read_bytes, this));
-}
-
-Result<StoredMessage> read_payload(const MessageHeader& header, std::uint64_t offset,
-                                   std::uint64_t file_size, const ReadFunction& read_bytes) {
-  if (header.size == 0 || offset + header.size > file_size) {
+  const std::uint64_t offset = payload_offset_ + header.payload_offset;
+  if (header.size == 0 || offset + header.size > file_size_) {
     return verify_payload(header, {});
   }
   auto buffer = std::make_shared_for_overwrite<std::byte[]>(header.size);

@@ -6,15 +6,9 @@
 
 namespace pullwire {
 
-inline constexpr std::string_view kSegmentSuffix = ".segment";
-
-/// Returns `outbox.ID` + `suffix`.
-std::string make_file_name(std::uint64_t id, std::string_view suffix);
-/// Returns the id, if `make_file_name` gives `name` for it.
-std::optional<std::uint64_t> parse_file_name(std::string_view name, std::string_view suffix);
-inline std::string get_segment_name(std::uint64_t id) {
-  return make_file_name(id, kSegmentSuffix);
-}
+std::string get_segment_name(std::uint64_t id);
+/// Returns the id, if `name` is that of a segment file.
+std::optional<std::uint64_t> parse_segment_name(std::string_view name);
 
 /// Writes and syncs the file, but not its directory entry. `messages` must not be empty.
 /// `streams` and `unfinished_sequence` describe the connection, in case the journal is lost.
@@ -23,13 +17,6 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
                                     std::span<const StreamStart> streams,
                                     std::uint64_t unfinished_sequence,
                                     std::span<const StoredMessage* const> messages);
-
-/// Has the parameters of `File::read_bytes`.
-using ReadFunction = std::function<Status(std::uint64_t offset, std::span<std::byte> output)>;
-
-/// Reads and verifies the payload at `offset` of a file with `file_size` bytes.
-Result<StoredMessage> read_payload(const MessageHeader& header, std::uint64_t offset,
-                                   std::uint64_t file_size, const ReadFunction& read_bytes);
 
 /// Holds the headers of a segment's messages, and reads their payloads on demand.
 class SegmentReader {

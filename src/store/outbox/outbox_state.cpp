@@ -41,10 +41,6 @@ void ConnectionState::apply_record(const StoredMessage& message) {
 }
 
 void ConnectionState::apply_record(const StoredOutcome& outcome) {
-  if (outcome.is_replayed) {
-    retention_.end_replay(outcome);
-    return;
-  }
   apply_record(StoredAcknowledgement{outcome.sequence});
   if (!outcome.is_silent) {
     outcomes_.emplace_hint(outcomes_.end(), outcome.sequence, outcome);
@@ -123,39 +119,6 @@ void ConnectionState::apply_record(const StoredFingerprints& fingerprints) {
   }
 }
 
-void ConnectionState::apply_record(const RetainedResident& retained) {
-  if (const auto entry = residents_.find(retained.outcome.sequence); entry != residents_.end()) {
-    RetainedMessage copy{entry->second, retained.outcome};
-    // The payload may be the application's buffer, which the outcome releases.
-    copy.message.payload = copy_payload(copy.message.payload.bytes);
-    retention_.apply_record(std::move(copy));
-  }
-}
-
-void ConnectionState::discard_unknown_retention() {
-  retention_.erase_all_except(settled_.intersect(
-      {streams_.empty() ? next_sequence_ : streams_[0].first_sequence, next_sequence_}));
-}
-
-RetentionHorizon ConnectionState::estimate_horizon(
-    std::optional<std::uint64_t> current_time) const {
-  const RetentionHorizon& horizon = retention_.get_horizon();
-  if (horizon.time) {
-    return horizon;
-  }
-  return settled_.empty()
-             ? RetentionHorizon{0}
-             : RetentionHorizon{current_time, std::max(horizon.max_tag, last_stored_tag_)};
-}
-
-RetentionSummary ConnectionState::summarize_retention() const {
-  RetentionSummary summary = retention_.make_summary();
-  const RetentionHorizon horizon = estimate_horizon(std::nullopt);
-  summary.horizon_time = horizon.time;
-  summary.max_evicted_tag = horizon.max_tag;
-  return summary;
-}
-
 void ConnectionState::adopt_segment(const StoredSegment& segment,
                                     std::span<const StreamStart> streams) {
   const std::optional<std::uint64_t> last_tag =
@@ -187,7 +150,6 @@ void ConnectionState::discard_outcomes(SequenceRange sequences) {
 }
 
 void ConnectionState::reopen_sequences(SequenceRange sequences) {
-  retention_.erase_messages(sequences);
   IntervalSet finished = settled_.intersect(sequences);
   for (const std::uint64_t sequence : std::views::keys(outcomes_)) {
     finished.erase({sequence, sequence + 1});
@@ -300,32 +262,18 @@ void ConnectionState::release_messages(SequenceRange sequences) {
   }
 }
 
-std::size_t ConnectionState::count_streams_below(std::uint64_t sequence) const {
-  // A stream ends where its successor, or the next message, starts.
-  std::size_t count = 0;
-  while (count < streams_.size() && streams_[count].first_sequence < next_sequence_ &&
-         (count + 1 < streams_.size() ? streams_[count + 1].first_sequence : next_sequence_) <=
-             sequence) {
-    ++count;
-  }
-  return count;
-}
-
 void ConnectionState::collect_garbage(std::vector<std::uint64_t>& segment_ids) {
   move_elements(dead_segment_ids_, segment_ids);
-  const std::size_t finished_count = count_streams_below(
-      std::min(find_unfinished_sequence(), retention_.find_unfinished_sequence()));
-  std::size_t excess = finished_count - std::min(finished_count, kFinishedStreamCount);
-  if (const IntervalSet& retained = retention_.get_sequences(); !retained.empty()) {
-    // A replay hides a loss in the retained streams, so only earlier ones show that it goes
-    // further.
-    const std::size_t unretained_count = count_streams_below(retained.front().begin);
-    excess = std::clamp(unretained_count - std::min(unretained_count, kFinishedStreamCount),
-                        finished_count - std::min(finished_count, kMaxRetainedStreamCount), excess);
-    if (excess != 0 && retained.front().begin < streams_[excess].first_sequence) {
-      retention_.evict_sequences({0, streams_[excess].first_sequence});
-    }
+  const std::uint64_t oldest_sequence = find_unfinished_sequence();
+  // A stream is finished if its successor, or the next message, starts at or before that sequence.
+  std::size_t finished_count = 0;
+  while (finished_count < streams_.size() &&
+         streams_[finished_count].first_sequence < next_sequence_ &&
+         (finished_count + 1 < streams_.size() ? streams_[finished_count + 1].first_sequence
+                                               : next_sequence_) <= oldest_sequence) {
+    ++finished_count;
   }
+  const std::size_t excess = finished_count - std::min(finished_count, kFinishedStreamCount);
   streams_.erase(streams_.begin(), streams_.begin() + static_cast<std::ptrdiff_t>(excess));
 }
 
@@ -373,7 +321,6 @@ void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   if (!attach_state_.empty()) {
     encoder.add_record(StoredAttachState{attach_state_});
   }
-  retention_.encode_status(kMaxSummaryCount, encoder);
   encode_position(encoder);
 }
 
@@ -408,7 +355,6 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
   std::ranges::for_each(std::views::values(segments_), add_record);
   std::ranges::for_each(std::views::values(residents_), add_record);
   fingerprint_copies_.encode_records(encoder);
-  retention_.encode_state(encoder);
   encode_position(encoder);
 }
 
@@ -416,11 +362,10 @@ std::uint64_t ConnectionState::estimate_encoded_size() const {
   const std::uint64_t record_count = streams_.size() + settled_.size() + cancelled_.size() +
                                      requested_.size() + expired_.size() + outcomes_.size() +
                                      segments_.size() + residents_.size() + damaged_ranges_.size();
-  return resident_charge_ + retention_.estimate_encoded_size() +
-         2 * (kFixedRecordsSize + kRecordSize * record_count +
-              kBacklogFieldsSize * (segments_.size() + residents_.size()) + reason_bytes_ +
-              attach_state_.size() + member_list_.size() +
-              fingerprint_copies_.estimate_encoded_size());
+  return resident_charge_ + 2 * (kFixedRecordsSize + kRecordSize * record_count +
+                                 kBacklogFieldsSize * (segments_.size() + residents_.size()) +
+                                 reason_bytes_ + attach_state_.size() + member_list_.size() +
+                                 fingerprint_copies_.estimate_encoded_size());
 }
 
 RecoveredConnection ConnectionState::export_connection() const {
@@ -433,15 +378,8 @@ RecoveredConnection ConnectionState::export_connection() const {
                                 .attach_state = attach_state_,
                                 .pending_messages = stored.subtract(settled_).subtract(cancelled_),
                                 .cancellations = cancelled_,
-                                .replayed_messages = retention_.get_replayed_sequences(),
                                 .damaged_ranges = damaged_ranges_,
-                                .member_list = member_list_,
-                                .retention = summarize_retention()};
-  std::ranges::copy(std::views::values(retention_.get_changed_outcomes()),
-                    std::back_inserter(recovered.changed_outcomes));
-  for (const Interval& sequences : recovered.replayed_messages) {
-    recovered.pending_messages.insert(sequences);
-  }
+                                .member_list = member_list_};
   std::erase_if(recovered.streams,
                 [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
   std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));

@@ -2,13 +2,11 @@
 #pragma once
 
 #include "store/outbox/fingerprint_copies.hpp"
-#include "store/outbox/retention_state.hpp"
 
 namespace pullwire {
 
 /// A sequence below `next_sequence` is settled, cancelled or *live*. A live message is in a segment
 /// or, after all segments, resident in the journal; if it is in neither, damage has destroyed it.
-/// A reopened message stays settled, and only the RetentionState knows that it is pending.
 /// The result of the records does not depend on earlier ones that damage may have destroyed.
 class ConnectionState {
  public:
@@ -27,14 +25,6 @@ class ConnectionState {
   void apply_record(const StoredSettlement& settlement);
   void apply_record(const LegacyPosition& position);
   void apply_record(const StoredFingerprints& fingerprints);
-  void apply_record(const StoredReopen& reopen) { retention_.apply_record(reopen); }
-  void apply_record(const StoredChangeAcknowledgement& change) { retention_.apply_record(change); }
-  void apply_record(const RetentionHorizon& horizon) { retention_.apply_record(horizon); }
-  void apply_record(const StoredDiscard& discard) { retention_.apply_record(discard); }
-  void apply_record(const RetainedMessage& retained) { retention_.apply_record(retained); }
-  void apply_record(const RetainedResident& retained);
-  void apply_record(const RetainedFile& file) { retention_.apply_record(file); }
-  void apply_record(const RetentionStatus& status) { retention_.apply_record(status); }
 
   /// Adds a segment whose record damage has destroyed, unless it overlaps another, and the
   /// `streams` of its file.
@@ -50,8 +40,6 @@ class ConnectionState {
   /// Reports the oldest sequences as damaged if their streams are lost, or if nothing but the lost
   /// checkpoint said which are finished. No attach lists them afterwards.
   void abandon_unknown_history(bool has_checkpoint);
-  /// Deletes the retained and reopened messages that damage has left without an outcome or an id.
-  void discard_unknown_retention();
   /// Forgets old streams, and appends the ids of the segments that have no live message left.
   void collect_garbage(std::vector<std::uint64_t>& segment_ids);
 
@@ -79,12 +67,6 @@ class ConnectionState {
   const std::map<std::uint64_t, StoredOutcome>& get_outcomes() const { return outcomes_; }
   std::uint64_t get_resident_charge() const { return resident_charge_; }
   std::uint64_t get_usage() const { return resident_charge_ + segment_charge_; }
-  const RetentionState& get_retention() const { return retention_; }
-  RetentionState& get_retention() { return retention_; }
-  RetentionSummary summarize_retention() const;
-  /// Returns the stored horizon. If that is unknown, returns one that covers each finished message,
-  /// with `current_time` as its time unless there is none.
-  RetentionHorizon estimate_horizon(std::optional<std::uint64_t> current_time) const;
 
   /// Returns the first sequence that is pending or has an unacknowledged outcome.
   std::uint64_t find_unfinished_sequence() const;
@@ -105,8 +87,6 @@ class ConnectionState {
 
  private:
   std::uint64_t find_first_message() const;
-  /// Returns how many of the oldest streams have no sequence from `sequence` on.
-  std::size_t count_streams_below(std::uint64_t sequence) const;
   /// Adds up to `max_count` of the latest streams, and as many ranges of each kind of withdrawal.
   void encode_streams_and_withdrawals(std::size_t max_count, RecordEncoder& encoder) const;
   void encode_position(RecordEncoder& encoder) const;
@@ -133,7 +113,6 @@ class ConnectionState {
   std::map<std::uint64_t, StoredOutcome> outcomes_;
   /// Of live messages that are not resident.
   FingerprintCopies fingerprint_copies_;
-  RetentionState retention_;
   std::vector<StreamRange> damaged_ranges_;
   std::vector<std::uint64_t> dead_segment_ids_;
   std::uint64_t segment_charge_ = 0;

@@ -22,12 +22,6 @@ constexpr std::uint64_t get_message_charge(std::uint64_t size) {
   return std::max(size, kMinMessageCharge);
 }
 
-inline IntervalSet make_interval_set(Interval interval) {
-  IntervalSet set;
-  set.insert(interval);
-  return set;
-}
-
 /// Sequence numbers of one connection continue across its streams.
 ///
 /// A stream covers those from its `first_sequence` up to the next stream's.
@@ -78,31 +72,6 @@ struct StoredOutcome {
   std::string reply;
   bool is_reply_dropped = false;
   Cancellation cancellation = Cancellation::none;
-  /// The OutboxClock's retention time. Unless it is 0, an outbox with a retention keeps the message
-  /// and this outcome, also after the acknowledgement.
-  std::uint64_t outcome_time = 0;
-  /// The outcome of a reopened message. It is not recovered as a completion, and needs no
-  /// acknowledgement. With `changed_from` it replaces the retained outcome, and otherwise only that
-  /// outcome's time.
-  bool is_replayed = false;
-  /// The previous outcome of a reopened message, if the application must hear of this one. The
-  /// outbox then recovers the latest such record of the sequence, until its acknowledgement.
-  std::optional<Outcome> changed_from;
-};
-
-/// Deletes the StoredOutcome with `changed_from` and the same sequence.
-struct StoredChangeAcknowledgement {
-  std::uint64_t sequence = 0;
-};
-
-/// Makes the retained messages among `sequences` pending again.
-struct StoredReopen {
-  IntervalSet sequences;
-};
-
-/// Deletes the retained messages among `sequences`, and ends their replay.
-struct StoredDiscard {
-  IntervalSet sequences;
 };
 
 /// Deletes the StoredOutcome with the same sequence.
@@ -185,52 +154,12 @@ struct OutboxRecord {
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
                StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
                StoredDamageReport, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-               StoredMemberList, StoredReopen, StoredDiscard, StoredChangeAcknowledgement>
+               StoredMemberList>
       change;
 };
 
 /// How many streams an outbox remembers that have neither a message nor an outcome left.
 inline constexpr std::size_t kFinishedStreamCount = 8;
-/// How many such streams it remembers for their retained messages. It deletes those of older ones.
-inline constexpr std::size_t kMaxRetainedStreamCount = 512;
-
-/// Describes the finished messages that an outbox keeps for one connection. The times are
-/// retention times. The OutboxScheduler has the new one before it passes on a commit's records.
-struct RetentionSummary {
-  /// A read may still find one of them damaged or missing.
-  IntervalSet sequences;
-  /// The space that they take on the disk.
-  std::uint64_t byte_count = 0;
-  /// No retained outcome is older than `oldest_time` or newer than `newest_time`.
-  std::uint64_t oldest_time = 0;
-  std::uint64_t newest_time = 0;
-  /// Each message with a later outcome is retained. Empty if no such time is known.
-  std::optional<std::uint64_t> horizon_time = 0;
-  /// No finished message that is not retained has a higher tag. Empty if there is none.
-  std::optional<std::uint64_t> max_evicted_tag;
-  /// The reopened messages that have no new outcome yet.
-  IntervalSet replayed_messages;
-  /// None of them at or above this is unordered.
-  std::uint64_t unordered_end = 0;
-};
-
-/// By connection name.
-using RetentionSummaries = std::map<std::string, RetentionSummary>;
-
-struct RetentionUpdate {
-  /// The OutboxClock's retention time.
-  std::uint64_t current_time = 0;
-  /// By connection name, whether its retained messages may be evicted from now on.
-  std::map<std::string, bool> eviction_permits;
-  /// False while the permits may be out of date. Messages are then evicted only for space.
-  bool evicts_by_age = true;
-};
-
-/// Returns how often an outbox looks for messages that are older than `retention`. Both are in
-/// microseconds.
-constexpr std::uint64_t get_eviction_interval(std::uint64_t retention) {
-  return std::max<std::uint64_t>(retention / 16, 10'000);
-}
 
 /// Describes the pending messages of a connection. The times are as in StoredMessage.
 struct StoredBacklog {
@@ -241,8 +170,7 @@ struct StoredBacklog {
 
 struct RecoveredConnection {
   /// Oldest first, each with at least one sequence: every stream from the oldest one with a
-  /// message or an outcome, and up to kFinishedStreamCount before that one. It also has every
-  /// stream from the oldest one with a retained message.
+  /// message or an outcome, and up to kFinishedStreamCount before that one.
   std::vector<StreamStart> streams;
   /// One past the last message ever stored.
   std::uint64_t next_sequence = 0;
@@ -252,20 +180,15 @@ struct RecoveredConnection {
   /// The sequences without an outcome: messages, which stay on the disk, and cancellations.
   IntervalSet pending_messages;
   IntervalSet cancellations;
-  /// The reopened ones among `pending_messages`. `pending_tags` and `backlog` omit them.
-  IntervalSet replayed_messages;
   /// The tags of `pending_messages`, unless they are too many to be read while opening.
   std::optional<std::vector<std::uint64_t>> pending_tags;
   /// In sequence order.
   std::vector<StoredOutcome> outcomes;
-  /// Those with `changed_from`, in sequence order.
-  std::vector<StoredOutcome> changed_outcomes;
   std::vector<StreamRange> damaged_ranges;
   /// No pending message at or above this is known to be unordered.
   std::uint64_t unordered_end = 0;
   StoredBacklog backlog;
   std::vector<std::byte> member_list;
-  RetentionSummary retention;
 };
 
 /// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages
@@ -280,7 +203,7 @@ struct RecoveredOutbox {
   StoredClock clock;
 };
 
-/// Asks for the pending messages among `sequences`, oldest first. That includes the reopened ones.
+/// Asks for the pending messages among `sequences`, oldest first.
 struct OutboxRead {
   std::string connection_name;
   SequenceRange sequences;
@@ -297,8 +220,7 @@ struct OutboxRead {
 
 struct OutboxReadResult {
   std::vector<StoredMessage> messages;
-  /// A pending message below this that `messages` lacks is lost, together with its tag. If it is
-  /// reopened, it is no longer retained.
+  /// A pending message below this that `messages` lacks is lost, together with its tag.
   std::uint64_t end_sequence = 0;
   /// The charge of the message at `end_sequence` if it exceeded the bound, and otherwise 0.
   std::uint64_t next_charge = 0;
@@ -306,9 +228,6 @@ struct OutboxReadResult {
   std::uint64_t next_submit_time = 0;
   /// For each of `fingerprint_sequences`, and each lost message; 0 if the outbox has none.
   std::map<std::uint64_t, std::uint32_t> fingerprints;
-  /// By sequence, the latest outcome of each reopened one of `messages`. Such a message has no
-  /// expiry and no cancellation, and has its payload only if that outcome is `delivered`.
-  std::map<std::uint64_t, StoredOutcome> retained_outcomes;
 };
 
 /// Messages of one connection that must not be sent, although an unfinished or failed commit may
@@ -341,10 +260,6 @@ class OutboxStore {
   virtual Status note_withdrawals(std::span<const Withdrawal> withdrawals) = 0;
   /// Writes the journal again from memory if it was cut short. Each commit does so too.
   virtual Status repair_journal() = 0;
-  /// Evicts the retained messages that are due. Later commits evict under the same permits.
-  virtual void update_retention(const RetentionUpdate& update) = 0;
-  /// Returns the summaries that may have changed since the opening or the previous call.
-  virtual RetentionSummaries take_retention_changes() = 0;
 
   virtual Result<OutboxReadResult> read_messages(const OutboxRead& read) = 0;
   /// Implements `Sender::read_outbox`.

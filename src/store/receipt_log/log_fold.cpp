@@ -1,5 +1,6 @@
 #include "store/receipt_log/log_fold.hpp"
 
+#include <array>
 #include <ranges>
 #include <set>
 
@@ -12,17 +13,6 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kDeadLogTimeout = 6 * kMaxFoldInterval;
-
-std::string encode_closing_entry(const LogId& log_id) {
-  return encode_stream_ids(log_id, LogEntryKind::closing, {});
-}
-
-Result<std::vector<StoredRow>> list_log_rows(ReceiptStore& store) {
-  const RowRange range = make_prefix_range({static_cast<char>(RowKind::log)}, INT32_MAX);
-  const auto transaction = store.begin_transaction(TransactionKind::read);
-  auto rows = transaction ? list_ranges(**transaction, {&range, 1}) : transaction.error();
-  return rows ? Result(std::move(rows->front())) : rows.error();
-}
 
 /// Locks the log's row and the connections that have claims in `entries`, and replays those.
 Status fold_entries(RowCache& cache, const LogId& log_id, std::span<const LogEntry> entries) {
@@ -71,7 +61,7 @@ Status fold_entries(RowCache& cache, const LogId& log_id, std::span<const LogEnt
 Status run_fold(ReceiptTransaction& transaction, RowCache& cache, const LogId& log_id,
                 std::optional<std::uint64_t> last_index) {
   LogTable& table = *transaction.get_log_table();
-  const std::string closing_entry = encode_closing_entry(log_id);
+  const std::string closing_entry = encode_stream_ids(log_id, LogEntryKind::closing, {});
   CachedRow& cached = cache.request_row(make_log_key(log_id));
   Status status = cache.load_rows();
   if (!status || cached.version == 0) {
@@ -123,39 +113,28 @@ Status retire_log(ReceiptStore& store, const LogId& log_id) {
                          });
 }
 
-Status close_logs(ReceiptStore& store) {
-  const auto rows = list_log_rows(store);
-  Status status = rows ? Status() : rows.error();
-  // One transaction for each log, so that none waits for a writer while it blocks another.
-  for (std::size_t index = 0; status && index < rows->size(); ++index) {
-    const LogId log_id = get_key_stream_id((*rows)[index].key);
-    status = run_transaction(
-        store, TransactionKind::takeover, [&](ReceiptTransaction& transaction, RowCache&) {
-          LogTable* table = transaction.get_log_table();
-          return table != nullptr ? table->append_at_end(log_id, encode_closing_entry(log_id))
-                                  : Status();
-        });
-  }
-  return status;
-}
-
 Status DeadLogCollector::retire_dead_logs(ReceiptStore& store, Instant now) {
-  const auto rows = list_log_rows(store);
-  if (!rows) {
-    return rows.error();
-  }
   std::vector<LogId> dead_logs;
-  const auto previous = std::exchange(observations_, {});
-  for (const StoredRow& row : *rows) {
-    const auto found = previous.find(row.key);
-    const bool is_unchanged = found != previous.end() && found->second.first == row.version;
-    const Instant change_time = is_unchanged ? found->second.second : now;
-    observations_[row.key] = {row.version, change_time};
-    if (now >= change_time + kDeadLogTimeout) {
-      dead_logs.push_back(get_key_stream_id(row.key));
-    }
-  }
-  Status status;
+  Status status = run_transaction(
+      store, TransactionKind::read, [&](ReceiptTransaction& transaction, RowCache&) -> Status {
+        const std::string prefix(1, static_cast<char>(RowKind::log));
+        const auto rows =
+            list_ranges(transaction, std::array{make_prefix_range(prefix, INT32_MAX)});
+        if (!rows) {
+          return rows.error();
+        }
+        const auto previous = std::exchange(observations_, {});
+        for (const StoredRow& row : rows->front()) {
+          const auto found = previous.find(row.key);
+          const bool is_unchanged = found != previous.end() && found->second.first == row.version;
+          const Instant change_time = is_unchanged ? found->second.second : now;
+          observations_[row.key] = {row.version, change_time};
+          if (now >= change_time + kDeadLogTimeout) {
+            dead_logs.push_back(get_key_stream_id(row.key));
+          }
+        }
+        return {};
+      });
   for (const LogId& log_id : dead_logs) {
     const Status retired = retire_log(store, log_id);
     status = status ? retired : status;

@@ -15,8 +15,6 @@ inline constexpr Duration kMaxFoldInterval = std::chrono::seconds(10);
 PULLWIRE_API Status fold_log(ReceiptStore& store, const LogId& log_id, std::uint64_t last_index);
 /// Fences the log's writer, folds all entries, and deletes the log. After an error, call it again.
 PULLWIRE_API Status retire_log(ReceiptStore& store, const LogId& log_id);
-/// Makes the next append to each log fail, so that its writer compares its ownerships again.
-PULLWIRE_API Status close_logs(ReceiptStore& store);
 
 /// Retires the logs whose writers have stopped. If it mistakes one, that writer opens a new log.
 class PULLWIRE_API DeadLogCollector {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "store/receipts/claims.hpp"
-#include "store/receipts/store_generation.hpp"
 
 namespace pullwire {
 namespace {
@@ -106,9 +105,9 @@ Status LogWriter::check_out_streams(RowCache& cache, std::span<const Receipt> re
       checkouts[make_connection_key(receipt)];
     }
   }
+  // Any read returns the incarnation.
   std::vector<std::string> keys = make_row_keys(std::views::keys(checkouts));
   keys.push_back(make_log_key(id_));
-  keys.emplace_back(kGenerationRowKey);
   if (Status status = cache.read_rows(keys); !status) {
     return status;
   }
@@ -121,7 +120,7 @@ Status LogWriter::check_out_streams(RowCache& cache, std::span<const Receipt> re
     const auto found = checkouts.find(make_connection_key(receipt));
     if (found != checkouts.end() &&
         accepts_claims(cache.request_row(make_row_key(RowKind::connection, found->first)),
-                       receipt.ownership, get_ownership_incarnation(cache))) {
+                       receipt.ownership, incarnation)) {
       found->second.insert(receipt.stream_id);
     }
   }

@@ -5,16 +5,12 @@
 #include <ranges>
 #include <set>
 
-#include "base/interval_set_operations.hpp"
 #include "store/receipts/fingerprint_pages.hpp"
 #include "store/receipts/group_connections.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "store/receipts/legacy_receipts.hpp"
-#include "store/receipts/loss_rows.hpp"
-#include "store/receipts/lost_receipts.hpp"
 #include "store/receipts/open_streams.hpp"
 #include "store/receipts/rollback_reports.hpp"
-#include "store/receipts/store_generation.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
 #include "store/receipts/watch_ownerships.hpp"
@@ -43,15 +39,6 @@ struct FormerConnection {
 
 /// By key, whether an index row is to exist.
 using IndexChanges = std::map<std::string, bool>;
-
-/// What the operations of one transaction share.
-struct AttachBatch {
-  StoreIdentity store;
-  bool has_damaged_generation = false;
-  std::uint64_t incarnation = 0;
-  IndexChanges index_changes;
-  std::vector<LostMessages> losses;
-};
 
 /// The rows that one operation uses.
 struct AttachRows {
@@ -385,21 +372,6 @@ UniqueId mark_contest(const AttachOperation& operation, CachedRow& cached) {
   }
   cached.change_content<ConnectionRow>().contest_mark = mark;
   return mark;
-}
-
-/// Returns the contest mark if another instance owns the connection, also under a former name.
-std::optional<UniqueId> contest_other_instance(const AttachOperation& operation,
-                                               const AttachRows& rows, std::uint64_t incarnation) {
-  std::vector<CachedRow*> connections{rows.connection};
-  std::ranges::transform(rows.former_connections, std::back_inserter(connections),
-                         &FormerConnection::connection);
-  for (CachedRow* cached : connections) {
-    const auto* row = cached->find_content<ConnectionRow>();
-    if (row != nullptr && needs_contest(operation, *row, incarnation)) {
-      return mark_contest(operation, *cached);
-    }
-  }
-  return std::nullopt;
 }
 
 void take_ownership(const AttachOperation& operation, std::uint64_t incarnation, ConnectionRow& row,
@@ -762,91 +734,64 @@ IntervalSet forget_sequences(const CachedStream& stream, const IntervalSet& sequ
   return missing;
 }
 
-/// Requires that `rows` are as the store has them.
-std::vector<ComparedStream> list_compared_streams(const AttachRows& rows) {
-  const auto* horizon = rows.horizon->find_content<HorizonRow>();
-  std::vector<ComparedStream> streams;
-  for (const CachedStream& stream : rows.listed_streams) {
-    const StreamRow* row = stream.find_row();
-    std::uint64_t removed_end = 0;
-    if (row != nullptr ? row->replaces_damaged_row() : stream.cached->is_damaged) {
-      removed_end = kMaxCounter;
-    } else if (horizon != nullptr) {
-      removed_end = find_evicted_end(*horizon, stream.id, row != nullptr ? *row : StreamRow());
-    }
-    streams.push_back({row, removed_end});
-  }
-  return streams;
-}
-
-/// An outbox that gets a name continues the generations of its former row.
-std::vector<std::uint64_t> get_generations(const AttachRows& rows) {
-  const auto* row = rows.connection->find_content<ConnectionRow>();
-  for (const FormerConnection& former : rows.former_connections) {
-    row = row != nullptr ? row : former.connection->find_content<ConnectionRow>();
-  }
-  return row != nullptr ? row->generations : std::vector<std::uint64_t>();
-}
-
-/// Adds `row.generation` to `row.generations`, and to each listed stream that can still get a
-/// verdict. Returns the reply's lineage. Requires that every listed stream has a row.
-ConnectionLineage record_generation(const AttachRequest& request, const AttachRows& rows,
-                                    ConnectionRow& row) {
-  const std::uint64_t generation = row.generation;
-  std::vector<std::uint64_t>& generations = row.generations;
-  if (generation == 0) {
-    return {};
-  }
-  if (generations.empty() || generations.back() != generation) {
-    generations.push_back(generation);
-  }
-  if (generations.size() > kMaxLineageLength) {
-    generations.erase(generations.begin());
-  }
-  for (std::size_t index = 0; index < request.streams.size(); ++index) {
-    const CachedStream& stream = rows.listed_streams[index];
-    IntervalSet listed;
-    listed.insert(request.streams[index].sequences);
-    ConnectionLineage lineage = stream.find_row()->lineage;
-    extend_lineage(lineage, generation,
-                   listed.subtract(stream.find_row()->receipts.list_settled()));
-    if (lineage != stream.find_row()->lineage) {
-      stream.cached->change_content<StreamRow>().lineage = std::move(lineage);
+/// Returns those of `confirmed` for which the store has no verdict, or not the sender's.
+IntervalSet find_lost_sequences(const AttachRequest& request, const CachedStream& stream,
+                                const IntervalSet& confirmed) {
+  IntervalSet lost = forget_sequences(stream, confirmed);
+  const VerdictSummary& verdicts = request.verdicts;
+  const IntervalSet known =
+      confirmed.intersect({verdicts.first_sequence, kMaxCounter}).subtract(verdicts.unknown);
+  const IntervalSet consumed = known.subtract(verdicts.refused);
+  const IntervalSet refused = known.subtract(consumed);
+  for (const OutcomeRun& run : stream.find_row()->receipts.runs) {
+    if (run.verdict != Verdict::forgotten) {
+      for (const Interval& range :
+           (run.verdict == Verdict::consumed ? refused : consumed).intersect(run.sequences)) {
+        lost.insert(range);
+      }
     }
   }
-  return collect_lineage(request, generations, list_compared_streams(rows));
+  // Each is reported once, like the sequences that had no verdict.
+  const IntervalSet undecided = stream.find_row()->undecided_sequences;
+  if (const IntervalSet kept = undecided.subtract(known); kept != undecided) {
+    for (const Interval& range : undecided.subtract(kept)) {
+      lost.insert(range);
+    }
+    stream.cached->change_content<StreamRow>().undecided_sequences = kept;
+  }
+  return lost;
 }
 
-/// Gives a verdict to each of `confirmed` that has none, so that each loss is reported once.
-void settle_lost_sequences(const AttachRequest& request, const CachedStream& stream,
-                           const IntervalSet& confirmed) {
-  const IntervalSet refused =
-      intersect_sets(request.verdicts.refused, request.unreplayed_sequences);
-  for (const Interval& range : intersect_sets(refused, confirmed)) {
-    stream.cached->change_content<StreamRow>().receipts.add_run({range, Verdict::cancelled});
-  }
-  forget_sequences(stream, confirmed);
-  if (const IntervalSet failed = intersect_sets(list_failed_replays(request), confirmed);
-      !failed.empty()) {
-    StreamRow::add_latest_ranges(failed,
-                                 stream.cached->change_content<StreamRow>().listed_failed_replays);
-  }
-  const IntervalSet& undecided = stream.find_row()->undecided_sequences;
-  if (IntervalSet kept = undecided.subtract(select_known_sequences(request.verdicts, confirmed));
-      kept != undecided) {
-    stream.cached->change_content<StreamRow>().undecided_sequences = std::move(kept);
-  }
-}
-
-/// Stores the verdicts that the attach itself gives, and fills `outcomes`.
-void settle_streams(const AttachOperation& operation, const AttachRows& rows,
-                    const IntervalSet& abandoned, std::vector<OutcomeRun>& outcomes) {
+/// Fills `outcomes`, and returns the confirmed ranges that the store lacked.
+std::vector<StreamRange> compare_streams(const AttachOperation& operation, const AttachRows& rows,
+                                         const IntervalSet& abandoned,
+                                         std::vector<OutcomeRun>& outcomes) {
   const AttachRequest& request = operation.request;
+  const std::uint64_t unlisted_end = request.streams.front().sequences.begin;
+  std::uint64_t gap_end = 0;
+  std::vector<StreamRange> lost_ranges;
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const StreamRange& listed = request.streams[index];
     const CachedStream& stream = rows.listed_streams[index];
     const IntervalSet confirmed = request.confirmed.intersect(listed.sequences);
-    settle_lost_sequences(request, stream, confirmed);
+    const IntervalSet lost = find_lost_sequences(request, stream, confirmed);
+    // An outbox lists only its latest streams. If a loss reaches its horizon, any earlier message
+    // may be lost too.
+    if (lost_ranges.empty() && !lost.empty() && unlisted_end != 0 &&
+        listed.sequences.begin <= std::max(unlisted_end, request.loss_horizon)) {
+      lost_ranges.push_back({StreamId(), {0, unlisted_end}});
+    }
+    // The streams in a gap had finished before the next listed one that is finished.
+    if (index != 0 && request.streams[index - 1].sequences.end != listed.sequences.begin) {
+      gap_end = listed.sequences.begin;
+    }
+    if (gap_end != 0 && !lost.empty()) {
+      lost_ranges.push_back({StreamId(), {0, gap_end}});
+    }
+    gap_end = confirmed.find_absent(listed.sequences.begin) < listed.sequences.end ? gap_end : 0;
+    for (const Interval& range : lost) {
+      lost_ranges.push_back({listed.stream_id, range});
+    }
     // Only what a first attach confirms is known to be synced in the outbox.
     if (request.is_first_attach) {
       trim_receipts(rows.page_cache, stream.id, *stream.cached, confirmed);
@@ -879,6 +824,7 @@ void settle_streams(const AttachOperation& operation, const AttachRows& rows,
                                 ? std::min(request.confirmed.find_absent(0), listed.sequences.end)
                                 : 0);
   }
+  return lost_ranges;
 }
 
 /// Oldest first.
@@ -919,29 +865,15 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   return positions;
 }
 
-/// With `may_be_behind`, a damaged stream counts as one that the outbox lacks.
-void report_damaged_stream(const AttachRows& rows, bool may_be_behind, AttachResult& result) {
-  result.has_damaged_stream = has_damaged_unlisted_stream(rows);
-  if (result.has_damaged_stream && may_be_behind) {
-    result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
-  }
-}
-
 Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
-                                       const LegacyNames& legacy_names, AttachBatch& batch) {
+                                       const LegacyNames& legacy_names, std::uint64_t incarnation,
+                                       IndexChanges& index_changes) {
   const AttachRequest& request = operation.request;
   if (const Status status = verify_rows(operation, rows, legacy_names); !status) {
     return status.error();
   }
-  if (batch.has_damaged_generation && std::max(request.generation, request.min_generation) != 0) {
-    return make_damaged_generation_error();
-  }
-  const std::vector<ComparedStream> streams = list_compared_streams(rows);
-  const std::vector<std::uint64_t> generations = get_generations(rows);
-  LostReceipts lost = find_lost_receipts(request, batch.store, generations, streams);
-  AttachResult result{batch.store.generation, find_refusal(request, batch.store, lost)};
-  if (result.refusal || request.is_diagnostic) {
-    result.connection_lineage = collect_lineage(request, generations, streams);
+  AttachResult result;
+  if (request.is_diagnostic) {
     return result;
   }
   const auto* stored = rows.connection->find_content<ConnectionRow>();
@@ -949,16 +881,17 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       stored->attach_number >= request.attach_number && stored->attach_id != operation.random_id) {
     return Error{ErrorCode::superseded, kNewerAttachText};
   }
-  result.contest_mark = contest_other_instance(operation, rows, batch.incarnation);
-  if (result.contest_mark) {
+  if (stored != nullptr && needs_contest(operation, *stored, incarnation)) {
+    result.contest_mark = mark_contest(operation, *rows.connection);
     return result;
   }
-  const std::uint64_t generation = result.generation.generation;
-  LossReports losses = make_loss_reports(request, generation, streams, std::move(lost.ranges));
-  if (stored != nullptr && stored->generation < generation) {
-    take_receiver_loss(*rows.reports, losses.stored_ranges);
+  for (const FormerConnection& former : rows.former_connections) {
+    const auto* former_row = former.connection->find_content<ConnectionRow>();
+    if (former_row != nullptr && needs_contest(operation, *former_row, incarnation)) {
+      result.contest_mark = mark_contest(operation, *former.connection);
+      return result;
+    }
   }
-  append_losses(operation.key, request, generation, streams, losses.stored_ranges, batch.losses);
   result.is_first_owner =
       stored == nullptr && std::ranges::all_of(rows.listed_streams, [](const CachedStream& stream) {
         return stream.cached->version == 0;
@@ -972,23 +905,22 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.fenced_key = rows.open_streams->close_stream(operation, *rows.tags);
   }
   auto& row = rows.connection->change_content<ConnectionRow>();
-  row.generation = generation;
-  row.generations = generations;
   row.has_reported_behind = has_reported_behind(request, stored);
   if (stored == nullptr) {
     row.creation_index = rows.group.creation_index;
   }
   result.unlisted_tag = update_unlisted_message(operation, row);
   const IntervalSet abandoned = record_moves(operation, rows, row, result);
-  take_ownership(operation, batch.incarnation, row, result);
+  take_ownership(operation, incarnation, row, result);
   fence_earlier_starts(operation, rows);
-  register_streams(operation, rows, is_returning, batch.index_changes);
+  register_streams(operation, rows, is_returning, index_changes);
   result.had_nontransactional_owner = record_owner_kind(operation, rows);
-  settle_streams(operation, rows, abandoned, result.outcomes);
-  result.connection_lineage = record_generation(request, rows, row);
-  update_reports(operation, std::move(losses), row, *rows.reports, result);
+  update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
+                 *rows.reports, result);
   for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {
-    result.deferred_sequences = unite_sets(result.deferred_sequences, verdicts.deferred_sequences);
+    for (const Interval& range : verdicts.deferred_sequences) {
+      result.deferred_sequences.insert(range);
+    }
   }
   if (has_positions) {
     result.positions = list_positions(operation.key, rows);
@@ -1002,7 +934,10 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   if (rows.urgent_lane != nullptr && rows.urgent_lane->version != 0) {
     result.group_connections = {make_urgent_lane_key(operation).value().connection_name};
   }
-  report_damaged_stream(rows, request.is_first_attach && !is_latest_owner, result);
+  result.has_damaged_stream = has_damaged_unlisted_stream(rows);
+  if (result.has_damaged_stream && request.is_first_attach && !is_latest_owner) {
+    result.unlisted_tag = std::max(result.unlisted_tag, result.max_handed_tag).value_or(0);
+  }
   describe_streams(request, rows, result);
   for (const FormerConnection& former : rows.former_connections) {
     result.former_keys.push_back(former.key);
@@ -1023,7 +958,6 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
           return legacy_names.error();
         }
         OpenStreams open_streams(cache);
-        const CachedRow& generation_row = request_generation_row(cache);
         std::vector<AttachRows> rows;
         for (const auto& operation : operations) {
           const ConnectionKey& key = operation.key;
@@ -1059,13 +993,11 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
         if (!lineage) {
           return lineage.error();
         }
-        AttachBatch batch{{store.get_id(), get_store_generation(cache), store.is_durable()},
-                          generation_row.is_damaged,
-                          get_ownership_incarnation(cache)};
+        IndexChanges index_changes;
         std::optional<UniqueId> new_mark;
         for (std::size_t index = 0; index < operations.size(); ++index) {
-          results.push_back(
-              attach_connection(operations[index], rows[index], *legacy_names, batch));
+          results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
+                                              transaction.get_incarnation(), index_changes));
           if (results.back()) {
             results.back()->lineage = *lineage;
             // A contestant repeats its attach until the mark has expired.
@@ -1075,9 +1007,8 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
             }
           }
         }
-        Status written = new_mark ? publish_contest(cache, *new_mark) : Status();
-        written = written ? store_losses(cache, batch.losses) : written;
-        return written ? apply_index_changes(cache, batch.index_changes) : written;
+        const Status published = new_mark ? publish_contest(cache, *new_mark) : Status();
+        return published ? apply_index_changes(cache, index_changes) : published;
       });
   return status ? Result(std::move(results)) : status.error();
 }

@@ -1,7 +1,5 @@
 #include "store/receipts/open_streams.hpp"
 
-#include "store/receipts/store_generation.hpp"
-
 namespace pullwire {
 namespace {
 
@@ -74,7 +72,7 @@ Status OpenStreams::find_other_owners(ReceiptTransaction& transaction,
       const RowContent content = decode_row(stored.key, stored).value_or(RowContent());
       if (const auto* row = std::get_if<ConnectionRow>(&content);
           row != nullptr && !row->drained_sequences &&
-          row->ownership.incarnation == get_ownership_incarnation(cache_)) {
+          row->ownership.incarnation == transaction.get_incarnation()) {
         sharing_operations_.insert(operations[index]);
       }
     }

@@ -13,10 +13,7 @@ constexpr std::size_t kRowsPerTransaction = 1000;
 bool replace_with_tombstone(RowCache& cache, const StreamId& stream_id) {
   CachedRow& cached = cache.request_row(make_stream_key(stream_id));
   if (cached.find_content<StreamRow>() == nullptr) {
-    // Without any row, the stream would seem to be lost in a failover, and would be replayed.
-    if (cached.is_damaged) {
-      cached.change_content<StreamRow>();
-    }
+    cached.delete_content();
     return cached.is_damaged;
   }
   auto& row = cached.change_content<StreamRow>();

@@ -55,16 +55,13 @@ void visit_fields(auto& visit, Is<UnlistedMessage> auto& message) {
 void visit_fields(auto& visit, Is<RecordedMove> auto& move) {
   visit(move.sequence, move.fingerprint, move.instance_id, move.attach_number);
 }
-void visit_fields(auto& visit, Is<LineageEntry> auto& entry) {
-  visit(entry.generation, entry.open_sequences);
-}
 
 void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
         row.attach_number, row.attach_id, row.contest_mark, row.drained_sequences,
         row.outbox_behind_id, row.unlisted_message);
   visit.visit_trailing(row.group_name, row.checked_out_streams, row.creation_index,
-                       row.has_reported_behind, row.generation, row.generations);
+                       row.has_reported_behind);
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);
@@ -100,8 +97,7 @@ void visit_fields(auto& visit, Is<StreamRow> auto& row) {
   std::vector<PendingMark> pending_marks;
   visit.visit_trailing(pending_marks, row.fingerprints.entries, row.former_position,
                        row.receipts.untagged_sequences, row.undecided_sequences, row.moves,
-                       row.checkout, row.had_nontransactional_owner, row.lineage,
-                       row.listed_failed_replays);
+                       row.checkout, row.had_nontransactional_owner);
 }
 void visit_fields(auto& visit, Is<TagRange> auto& range) {
   visit(range.stream_id, range.min_tag, range.max_tag);
@@ -149,12 +145,6 @@ void visit_fields(auto& visit, Is<MemberLoadRow> auto& row) {
 void visit_fields(auto& visit, Is<GatewayRow> auto& row) {
   visit(row.receiver_name, row.first_contact_time, row.contact_time, row.has_durable_outbox,
         row.report);
-}
-void visit_fields(auto& visit, Is<StoreGeneration> auto& row) {
-  visit(row.generation, row.discard_generation);
-}
-void visit_fields(auto& visit, Is<LossRow> auto& row) {
-  visit(row.previous_tag, row.max_tag);
 }
 
 class RowEncoder {
@@ -382,10 +372,6 @@ RowContent make_content(std::string_view key) {
       return FingerprintPageRow();
     case RowKind::contest:
       return ContestRow();
-    case RowKind::generation:
-      return StoreGeneration();
-    case RowKind::loss:
-      return LossRow();
     case RowKind::horizon:
       return HorizonRow();
     case RowKind::index:
@@ -450,10 +436,6 @@ std::string make_load_key(std::string_view receiver_name, WallTime start_time,
   return make_key(RowKind::member_load, receiver_name, start_time, shard_index);
 }
 
-std::string make_loss_key(const LostMessages& loss) {
-  return make_key(RowKind::loss, loss.key, loss.generation, loss.range);
-}
-
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence) {
   return make_key(RowKind::reply_page, stream_id, first_sequence);
 }
@@ -497,13 +479,6 @@ ConnectionKey decode_connection_key(std::string_view key) {
   ConnectionKey names;
   RowDecoder{input}(names);
   return names;
-}
-
-LostMessages decode_loss_key(std::string_view key) {
-  ByteReader input(std::as_bytes(std::span(key)).subspan(sizeof(RowKind)));
-  LostMessages loss;
-  RowDecoder{input}(loss.key, loss.generation, loss.range);
-  return loss;
 }
 
 std::uint64_t get_key_end_sequence(std::string_view key) {

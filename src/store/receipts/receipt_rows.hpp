@@ -4,7 +4,6 @@
 
 #include <variant>
 
-#include "pullwire/promotion.hpp"
 #include "store/receipts/fingerprint_chain.hpp"
 #include "store/receipts/stream_receipts.hpp"
 #include "store/receipts/tag_ranges.hpp"
@@ -25,8 +24,6 @@ enum class RowKind : char {
   index = 'i',
   log = 'l',
   contest = 'm',
-  generation = 'n',
-  loss = 'o',
   reply_page = 'p',
   report = 'r',
   stream = 's',
@@ -36,8 +33,6 @@ enum class RowKind : char {
 
 /// The value of this row is PEM text, and not for `decode_row`. See RevocationStore.
 inline constexpr const char* kRevocationRowKey = "v";
-/// The row has a StoreGeneration, and exists after the first promotion.
-inline constexpr const char* kGenerationRowKey = "n";
 
 /// A message that an application has had, without a verdict, when an outbox attached that lacks it.
 struct UnlistedMessage {
@@ -70,10 +65,6 @@ struct ConnectionRow {
   std::uint64_t creation_index = 0;
   /// Whether the outbox has synced an `outbox_behind` that an attach of this row has caused.
   bool has_reported_behind = false;
-  /// The store's generation at the last accepted attach.
-  std::uint64_t generation = 0;
-  /// The latest kMaxLineageLength such generations other than 0, oldest first.
-  std::vector<std::uint64_t> generations;
 };
 
 struct StoredReply {
@@ -135,15 +126,13 @@ struct StreamRow {
                ? former_position->index
                : index;
   }
-  /// Whether a purge has written it, and no attach has listed it since.
-  bool replaces_damaged_row() const { return index == 0 && moves.empty(); }
 
   /// Empty if an earlier release stored the stream under several names.
   std::string sender_name;
   /// Empty until an attach lists the stream.
   std::string outbox_name;
   /// Follows the order in which the outbox lists its streams, whichever gets a receipt first.
-  /// 0 while the row has only `moves`, or only replaces a damaged row that was purged.
+  /// 0 while the row has only `moves`.
   std::uint64_t index = 0;
   /// No earlier release has evicted a receipt at or above this sequence.
   std::uint64_t trusted_sequence = kMaxCounter;
@@ -161,21 +150,14 @@ struct StreamRow {
   /// Whether a receiver without transactions has attached with the stream. One of its hand-overs
   /// may then have had an effect without a receipt.
   bool had_nontransactional_owner = false;
-  /// Has only the generations in which the stream had open sequences.
-  ConnectionLineage lineage;
-  /// The latest failed replays that have had a loss row. A sender restates them at each promotion.
-  IntervalSet listed_failed_replays;
 
   void add_undecided_sequences(const IntervalSet& sequences) {
-    add_latest_ranges(sequences, undecided_sequences);
-  }
-  /// Adds `sequences` to `target`, which keeps its last kMaxSummaryRangeCount ranges.
-  static void add_latest_ranges(const IntervalSet& sequences, IntervalSet& target) {
     for (const Interval& range : sequences) {
-      target.insert(range);
+      undecided_sequences.insert(range);
     }
-    if (const std::size_t count = target.size(); count > kMaxSummaryRangeCount) {
-      target.erase({0, target.begin()[count - kMaxSummaryRangeCount].begin});
+    if (const std::size_t count = undecided_sequences.size(); count > kMaxSummaryRangeCount) {
+      undecided_sequences.erase(
+          {0, undecided_sequences.begin()[count - kMaxSummaryRangeCount].begin});
     }
   }
 };
@@ -249,17 +231,11 @@ struct GatewayRow {
   GatewayReport report;
 };
 
-/// The fields of LostMessages that its key lacks. Exists until it is acknowledged.
-struct LossRow {
-  std::optional<std::uint64_t> previous_tag;
-  std::optional<std::uint64_t> max_tag;
-};
-
 /// `std::monostate` stands for a row that does not exist.
 using RowContent =
     std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
                  ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow, LogRow,
-                 MemberRow, MemberLoadRow, GatewayRow, StoreGeneration, LossRow>;
+                 MemberRow, MemberLoadRow, GatewayRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);
@@ -275,7 +251,6 @@ std::string make_log_key(const UniqueId& log_id);
 std::string make_gateway_key(std::string_view sender_name, std::string_view outbox_name);
 std::string make_load_key(std::string_view receiver_name, WallTime start_time,
                           std::uint32_t shard_index);
-std::string make_loss_key(const LostMessages& loss);
 std::string make_reply_key(const StreamId& stream_id, std::uint64_t first_sequence);
 /// The keys of one stream sort by `end_sequence`.
 std::string make_verdict_key(const StreamId& stream_id, std::uint64_t end_sequence);
@@ -295,8 +270,6 @@ std::string make_index_key(const ConnectionKey& key, std::uint64_t index,
 StreamId get_key_stream_id(std::string_view key);
 /// Takes the key of a connection row, or that of a gateway row, which has no connection name.
 ConnectionKey decode_connection_key(std::string_view key);
-/// The result has no tags.
-LostMessages decode_loss_key(std::string_view key);
 /// Takes the key of a verdict page.
 std::uint64_t get_key_end_sequence(std::string_view key);
 RowRange make_prefix_range(const std::string& prefix, std::size_t max_count);

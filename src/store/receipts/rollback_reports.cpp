@@ -88,17 +88,8 @@ void move_reports(CachedRow& source, const ConnectionKey& key, CachedRow& target
   source.delete_content();
 }
 
-void take_receiver_loss(CachedRow& cached_reports, std::vector<StreamRange>& ranges) {
-  auto* reports = cached_reports.find_content<ReportRow>();
-  if (reports != nullptr && reports->receiver_loss) {
-    std::ranges::move(reports->receiver_loss->lost_ranges, std::back_inserter(ranges));
-    reports->receiver_loss.reset();
-    store_reports(*reports, cached_reports);
-  }
-}
-
-void update_reports(const AttachOperation& operation, LossReports losses, ConnectionRow& connection,
-                    CachedRow& cached_reports, AttachResult& result) {
+void update_reports(const AttachOperation& operation, std::vector<StreamRange> lost_ranges,
+                    ConnectionRow& connection, CachedRow& cached_reports, AttachResult& result) {
   const AttachRequest& request = operation.request;
   const auto* stored = cached_reports.find_content<ReportRow>();
   ReportRow reports = stored != nullptr ? *stored : ReportRow{operation.key};
@@ -110,22 +101,14 @@ void update_reports(const AttachOperation& operation, LossReports losses, Connec
              return other.stream_id == range.stream_id && other.sequences == range.sequences;
            });
   };
-  const auto add_sender_loss = [&](std::vector<StreamRange>& ranges) {
-    std::erase_if(ranges, [&](const StreamRange& range) {
-      return range.stream_id != StreamId() && is_pending(range);
-    });
-    if (std::ranges::all_of(ranges, is_pending)) {
-      return false;
-    }
-    merge_report({operation.random_id, ranges}, reports.sender_loss);
+  std::erase_if(lost_ranges, [&](const StreamRange& range) {
+    return range.stream_id != StreamId() && is_pending(range);
+  });
+  if (!std::ranges::all_of(lost_ranges, is_pending)) {
+    const RollbackReport loss{operation.random_id, std::move(lost_ranges)};
+    merge_report(loss, reports.sender_loss);
+    merge_report(loss, reports.receiver_loss);
     is_changed = true;
-    return true;
-  };
-  if (add_sender_loss(losses.blocking_ranges)) {
-    merge_report({operation.random_id, std::move(losses.blocking_ranges)}, reports.receiver_loss);
-  }
-  if (add_sender_loss(losses.unreplayed_ranges)) {
-    result.unreplayed_ranges = std::move(losses.unreplayed_ranges);
   }
   if (request.outbox_behind && request.outbox_behind->id != connection.outbox_behind_id) {
     connection.outbox_behind_id = request.outbox_behind->id;

@@ -41,10 +41,7 @@ struct AttachOperation {
 };
 
 struct AttachResult {
-  StoreGeneration generation;
-  /// With either of these two, no later field is set. A refusal has changed nothing.
-  std::optional<GenerationRefusal> refusal;
-  /// Set if another instance owns the connection. Nothing else was changed.
+  /// Set if another instance owns the connection. Nothing else was changed or is set.
   std::optional<UniqueId> contest_mark;
   Ownership ownership;
   /// Whether the store knew no earlier owner of the connection or of a listed stream.
@@ -70,7 +67,6 @@ struct AttachResult {
   std::optional<ConnectionKey> fenced_key;
   /// See AttachReply::group_connections.
   std::vector<std::string> group_connections;
-  ConnectionLineage connection_lineage;
   /// The connection's keys from before its outbox was named. This attach has ended their
   /// ownerships.
   std::vector<ConnectionKey> former_keys;
@@ -83,8 +79,6 @@ struct AttachResult {
   IntervalSet deferred_sequences;
   /// Whether `StreamRow::had_nontransactional_owner` is set for a stream with unconfirmed messages.
   bool had_nontransactional_owner = false;
-  /// What this attach has found lost after a promotion. `list_losses` has it too.
-  std::vector<StreamRange> unreplayed_ranges;
 };
 
 /// The part of a write that concerns one stream. The fields are as in Receipt.

@@ -1,7 +1,6 @@
 #include "store/receipts/watch_ownerships.hpp"
 
 #include "store/fleet/member_rows.hpp"
-#include "store/receipts/store_generation.hpp"
 
 namespace pullwire {
 namespace {
@@ -16,15 +15,14 @@ Result<WatchResult> watch_ownerships(ReceiptStore& store,
                                      std::span<const CheckOperation> operations) {
   WatchResult result;
   const Status status = run_transaction(
-      store, TransactionKind::read, [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
+      store, TransactionKind::read, [&](ReceiptTransaction& transaction, RowCache& cache) {
         CachedRow& cached = cache.request_row(make_contest_key());
         const CachedRow& members = cache.request_row(make_member_key());
-        request_generation_row(cache);
         Status loaded = cache.load_rows();
         result.members = read_member_row(members);
         if (loaded && !cached.is_damaged) {
           const auto* row = cached.find_content<ContestRow>();
-          result.contest_state = {get_ownership_incarnation(cache),
+          result.contest_state = {transaction.get_incarnation(),
                                   row != nullptr ? row->latest_mark : UniqueId()};
         }
         return loaded;

@@ -7,7 +7,7 @@
 namespace pullwire {
 
 /// While two reads give equal values, no connection has got a contest mark between them, and the
-/// store has neither restarted nor been promoted.
+/// store has not restarted.
 struct ContestState {
   std::uint64_t incarnation = 0;
   /// The latest new mark of any connection; all zeros before the first.

@@ -5,7 +5,6 @@
 
 #include "store/backends/memory_receipts.hpp"
 #include "store/receipts/claims.hpp"
-#include "store/receipts/store_generation.hpp"
 #include "store/receipts/store_requests.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
@@ -168,10 +167,11 @@ StreamWrite convert_to_write(const Receipt& receipt) {
           .fingerprints = {{receipt.sequences, fingerprint}}};
 }
 
-ClaimResult apply_claim(std::uint64_t incarnation, RowCache& cache, const Receipt& receipt,
-                        const ConnectionKey& key, CachedRow& cached_connection, CachedRow& stream) {
+ClaimResult apply_claim(const ReceiptTransaction& transaction, RowCache& cache,
+                        const Receipt& receipt, const ConnectionKey& key,
+                        CachedRow& cached_connection, CachedRow& stream) {
   const StreamWrite write = convert_to_write(receipt);
-  if (!accepts_claims(cached_connection, receipt.ownership, incarnation) ||
+  if (!accepts_claims(cached_connection, receipt.ownership, transaction.get_incarnation()) ||
       !is_stream_writable(stream, key, write)) {
     return ClaimResult::fenced;
   }
@@ -220,8 +220,7 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
   std::vector<WriteResult> results;
   const Status status = run_transaction(
       store, TransactionKind::write,
-      [&](ReceiptTransaction& /*transaction*/, RowCache& cache) -> Status {
-        request_generation_row(cache);
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
         for (const WriteOperation& operation : operations) {
           rows.push_back(
@@ -234,10 +233,9 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
           return loaded;
         }
         std::span remaining_rows(rows);
-        const std::uint64_t incarnation = get_ownership_incarnation(cache);
         for (const WriteOperation& operation : operations) {
-          results.push_back(
-              apply_write(incarnation, &cache, store.is_durable(), operation, remaining_rows));
+          results.push_back(apply_write(transaction.get_incarnation(), &cache, store.is_durable(),
+                                        operation, remaining_rows));
           remaining_rows = remaining_rows.subspan(1 + operation.streams.size());
         }
         return {};
@@ -254,8 +252,7 @@ std::optional<WriteResult> write_in_place(MemoryReceiptStore& store,
   }
   const auto [lock, connection, stream] =
       store.get_decoded_streams().lock_rows(operation.key, operation.streams.front().stream_id);
-  if (stream == nullptr || store.has_generation_row() ||
-      std::get<StreamRow>(stream->content).receipts.settled_end == 0) {
+  if (stream == nullptr || std::get<StreamRow>(stream->content).receipts.settled_end == 0) {
     return std::nullopt;
   }
   const StreamRow& row = std::get<StreamRow>(stream->content);
@@ -316,10 +313,6 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
     CachedRow* stream;
   };
   RowCache cache(transaction, LogAccess::none);
-  if (receipts.empty()) {
-    return std::vector<ClaimResult>();
-  }
-  request_generation_row(cache);
   std::vector<Claim> claims;
   for (const Receipt& receipt : receipts) {
     const auto [begin, end] = receipt.sequences;
@@ -344,11 +337,10 @@ Result<std::vector<ClaimResult>> claim_receipts(ReceiptTransaction& transaction,
   if (const Status status = cache.load_rows(); !status) {
     return status.error();
   }
-  const std::uint64_t incarnation = get_ownership_incarnation(cache);
   std::vector<ClaimResult> results;
   for (const auto& [key, connection, stream] : claims) {
     results.push_back(
-        apply_claim(incarnation, cache, receipts[results.size()], key, *connection, *stream));
+        apply_claim(transaction, cache, receipts[results.size()], key, *connection, *stream));
   }
   Status status;
   std::map<StreamId, std::size_t> last_claim_indexes;
@@ -392,8 +384,7 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
   std::vector<CheckResult> results;
   const Status status = run_transaction(
       store, TransactionKind::read,
-      [&](ReceiptTransaction& /*transaction*/, RowCache& cache) -> Status {
-        request_generation_row(cache);
+      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
         std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
@@ -407,15 +398,14 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
         if (Status loaded = cache.load_rows(); !loaded) {
           return loaded;
         }
-        const std::uint64_t incarnation = get_ownership_incarnation(cache);
         for (std::size_t index = 0; index < operations.size(); ++index) {
-          const ConnectionRow* row =
-              find_owned_row(*rows[index], operations[index].ownership, incarnation);
+          const ConnectionRow* row = find_owned_row(*rows[index], operations[index].ownership,
+                                                    transaction.get_incarnation());
           results.push_back(row == nullptr || row->drained_sequences ||
                                     has_lost_verdict(cache, operations[index])
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
-          results.back().incarnation = incarnation;
+          results.back().incarnation = transaction.get_incarnation();
           if (tag_rows[index] != nullptr && tag_rows[index]->find_content<TagRow>() != nullptr) {
             results.back().tags = std::get<TagRow>(tag_rows[index]->content);
           }

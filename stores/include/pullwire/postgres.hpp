@@ -2,13 +2,11 @@
 #pragma once
 
 #include <memory>
-#include <optional>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "pullwire/consumer.hpp"
-#include "pullwire/promotion.hpp"
 #include "pullwire/transaction.hpp"
 
 struct pg_conn;
@@ -41,17 +39,11 @@ PULLWIRE_API Result<std::shared_ptr<ReceiptStore>> open_existing_store(const Sto
 PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,
                                             ConsumerOptions options);
 
-/// Makes a replica or a copy of a store usable in place of its original. Make the original
-/// unreachable first: this call does not disable it. Running receivers then continue by themselves.
-/// Returns the store's id, which stays the same. It can be repeated, and fails while the server is
-/// in recovery.
-///
-/// With `mode`, it also does what `pullwire::promote_store` does. From then on, every promoted
-/// replica and every recovered backup of the store refuses to work until this call with a `mode`.
-/// Without one, it only accepts a dump, a `pg_upgrade` or a cutover by logical replication, and
-/// fails if such a copy is of a store that has been promoted with a `mode`.
-PULLWIRE_API Result<UniqueId> promote_store(const StoreOptions& options,
-                                            std::optional<PromotionMode> mode = {});
+/// Makes a copy of a store usable in place of its original, after a restore into another database,
+/// `pg_upgrade` or a cutover by logical replication. Make the original unreachable first: this call
+/// does not disable it. Running receivers then continue by themselves. It changes nothing in a
+/// store that is no copy. Returns the store's id, which stays the same.
+PULLWIRE_API Result<UniqueId> promote_store(const StoreOptions& options);
 
 /// Checks the ownership and writes the receipt of each of `claims` in three round trips, and
 /// returns one result for each. `connection` is the application's, inside a transaction. For that

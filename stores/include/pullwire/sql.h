@@ -80,8 +80,7 @@ pullwire_status pullwire_postgres_open_receipt_store(const pullwire_postgres_opt
 pullwire_status pullwire_postgres_open_consumer(const pullwire_postgres_options* database,
                                                 const pullwire_consumer_options* options,
                                                 pullwire_consumer** consumer);
-pullwire_status pullwire_postgres_promote_store(const pullwire_postgres_options* database,
-                                                pullwire_promotion_mode mode);
+pullwire_status pullwire_postgres_promote_store(const pullwire_postgres_options* database);
 pullwire_status pullwire_postgres_claim_receipts(struct pg_conn* connection,
                                                  const pullwire_receipt* receipts,
                                                  size_t receipt_count, int64_t timeout,

@@ -93,9 +93,6 @@ pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver
  * to 6 connections, and fails if the pool cannot provide 2. */
 pullwire_status pullwire_postgres_open_driver_receipt_store(const pullwire_sql_driver* driver,
                                                             pullwire_receipt_store** store);
-/* As pullwire_postgres_promote_store; `mode` must not be PULLWIRE_PROMOTION_NONE. */
-pullwire_status pullwire_postgres_promote_driver_store(const pullwire_sql_driver* driver,
-                                                       pullwire_promotion_mode mode);
 
 /* For `apply`. Returns the connection whose transaction it must use, or 0 for a consumer without a
  * driver. `begin` has been called, and the transaction has the claims of the messages. */

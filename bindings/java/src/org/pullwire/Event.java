@@ -10,7 +10,6 @@ import java.util.Optional;
  * @param receiverName at a sender, the primary, standby or member that the event concerns
  * @param settledTags for OUTBOX_BEHIND, with the oldest stream first
  * @param priority at a sender, the class of the messages that the event concerns
- * @param changedOutcomes for OUTCOME_CHANGED
  */
 public record Event(
     EventKind kind,
@@ -20,5 +19,4 @@ public record Event(
     String errorMessage,
     List<StreamRange> ranges,
     List<SettledTags> settledTags,
-    Priority priority,
-    List<ChangedOutcome> changedOutcomes) {}
+    Priority priority) {}

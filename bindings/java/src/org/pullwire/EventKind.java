@@ -24,19 +24,10 @@ public enum EventKind {
   STORAGE_DAMAGED,
   INGRESS_RULE_MISSING,
   /** Replaces CONNECTED when another member serves a connection of a group without lanes. */
-  FAILED_OVER,
-  /** The receiver's store is from before the latest promotion, and is not used. */
-  STORE_SUPERSEDED,
-  /** The connection waits for {@code pullwire store promote}. */
-  PROMOTION_REQUIRED,
-  /** The finished messages in the ranges are sent again, without a second completion. */
-  REPLAY_STARTED,
-  /** A replay has given messages another outcome or reply than they had. */
-  OUTCOME_CHANGED;
+  FAILED_OVER;
 
   /** Returns whether the kind reports lost or reverted data, which the application reconciles. */
   public boolean isReport() {
-    return this == RECEIPTS_LOST || this == OUTBOX_BEHIND || this == STORAGE_DAMAGED
-        || this == OUTCOME_CHANGED;
+    return this == RECEIPTS_LOST || this == OUTBOX_BEHIND || this == STORAGE_DAMAGED;
   }
 }

@@ -3,7 +3,6 @@ package org.pullwire;
 import java.lang.ref.Cleaner;
 import java.lang.ref.Reference;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import javax.sql.DataSource;
@@ -24,15 +23,6 @@ public final class Fleet implements AutoCloseable {
   /** Opens the store, and keeps connections of {@code dataSource} until the close. */
   public static Fleet open(DataSource dataSource) {
     return new Fleet(new Handle("fleet", JdbcDriver.openReceiptStore(dataSource)));
-  }
-
-  /**
-   * Declares that the store of {@code dataSource} replaces all its earlier states and copies, as
-   * {@code pullwire store promote} does. Receivers may be running, and it can be repeated.
-   */
-  public static void promoteStore(DataSource dataSource, PromotionMode mode) {
-    boolean isDiscard = Objects.requireNonNull(mode, "mode") == PromotionMode.DISCARD;
-    JdbcDriver.promoteStore(dataSource, isDiscard);
   }
 
   /** Returns the members of all groups, ascending by group name and member name. */
@@ -71,23 +61,6 @@ public final class Fleet implements AutoCloseable {
   public long forgetGateway(String senderName, String outboxName) {
     return callStore(
         store -> Native.forgetGateway(store, encodeName(senderName), encodeName(outboxName)));
-  }
-
-  /** Returns the number of the store's latest promotion, or 0 if it had none. */
-  public long readGeneration() {
-    return callStore(Native::readGeneration);
-  }
-
-  /** Returns the unacknowledged losses of all senders. */
-  public List<LostMessages> listLosses() {
-    return RecordDecoder.decodeSequence(LostMessages.class, callStore(Native::listLosses));
-  }
-
-  /** Deletes {@code losses}, which are from {@link #listLosses}. */
-  public void acknowledgeLosses(List<LostMessages> losses) {
-    String[] ids = losses.stream().map(LostMessages::id).toArray(String[]::new);
-    byte[] options = new Options().appendAll("ids", ids).encode();
-    runOnStore(store -> Native.acknowledgeLosses(store, options));
   }
 
   /** Waits for the running calls, and closes the connections. */

@@ -11,8 +11,6 @@ import java.util.OptionalLong;
  * @param receiverName the receiver that stored the report
  * @param lag the age of the oldest pending message; if offline without one, of the last contact
  * @param oldestAcceptanceTime empty if no message is pending
- * @param replayWindow the shortest of the outbox's connections, at the last contact
- * @param promotionPending whether the store has a later generation than the outbox has seen
  */
 public record GatewayStatus(
     String senderName,
@@ -26,15 +24,4 @@ public record GatewayStatus(
     long pendingBytes,
     Instant lastContactTime,
     Optional<Instant> oldestAcceptanceTime,
-    Optional<Instant> certificateExpiryTime,
-    long retainedMessages,
-    long retainedBytes,
-    Duration replayWindow,
-    long replayPendingMessages,
-    long storeGeneration,
-    boolean promotionPending) {
-  /** Returns whether the outbox has seen the latest promotion and finished its replay. */
-  public boolean isReplayComplete() {
-    return !promotionPending && replayPendingMessages == 0;
-  }
-}
+    Optional<Instant> certificateExpiryTime) {}

@@ -7,7 +7,4 @@ public record HealthStatistics(
     Instant certificateExpiryTime,
     boolean storageFailing,
     long storageFaults,
-    long failingDeliveries,
-    long unpromotedAttaches,
-    long supersededAttaches,
-    long changedOutcomes) {}
+    long failingDeliveries) {}

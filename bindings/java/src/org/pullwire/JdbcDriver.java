@@ -34,10 +34,6 @@ final class JdbcDriver {
     return Native.openDatabaseStore(new Options().encode(), new JdbcDriver(dataSource));
   }
 
-  static void promoteStore(DataSource dataSource, boolean isDiscard) {
-    Native.promoteDatabaseStore(new Options().encode(), new JdbcDriver(dataSource), isDiscard);
-  }
-
   /** Until {@link #endLoan}, an abort of the connection interrupts the calling thread. */
   BatchConnection lendConnection(long id) {
     applyThreads.put(id, Thread.currentThread());

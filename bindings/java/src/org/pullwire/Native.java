@@ -142,7 +142,6 @@ final class Native {
 
   // jdbc_driver.cpp
   static native long openDatabaseStore(byte[] driverOptions, Object driver);
-  static native void promoteDatabaseStore(byte[] driverOptions, Object driver, boolean isDiscard);
   static native void setSqlResult(long call, byte[] result);
   static native void setSqlError(long call, byte[] error);
   static native void addSqlWarning(long call, byte[] warning);
@@ -155,7 +154,4 @@ final class Native {
   static native void removeMember(long store, byte[] groupName, byte[] memberName);
   static native byte[] listGateways(long store);
   static native long forgetGateway(long store, byte[] senderName, byte[] outboxName);
-  static native long readGeneration(long store);
-  static native byte[] listLosses(long store);
-  static native void acknowledgeLosses(long store, byte[] losses);
 }

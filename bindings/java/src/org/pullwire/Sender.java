@@ -4,7 +4,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 
 /** The sending end. It owns the uplinks, the outbox and its connections. */
@@ -267,15 +266,6 @@ public final class Sender extends Endpoint {
     /** Bounds the messages in a directory outbox. The default is 128 GiB. */
     public Builder outboxMaxSize(long byteCount) {
       options.put("outbox_max_size", byteCount);
-      return this;
-    }
-
-    /**
-     * Sets how long a directory outbox keeps a finished message for a replay. The default is zero,
-     * because payloads are not encrypted on the disk. See docs/replay.md.
-     */
-    public Builder outboxRetention(Duration retention) {
-      options.put("outbox_retention", TimeUnit.NANOSECONDS.convert(retention));
       return this;
     }
 
