@@ -1,6 +1,3 @@
-// sqlite3.h declares the pre-update hook only with this macro.
-#define SQLITE_ENABLE_PREUPDATE_HOOK
-
 #include "sqlite_foreign_keys.hpp"
 
 #include <algorithm>
@@ -33,15 +30,6 @@ constexpr const char* kListKeyQueries = R"(
 constexpr const char* kFindDeleteAction = R"(
   SELECT 1 FROM pragma_foreign_key_list($2)
   WHERE "table" = $1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT'))";
-
-/// SQLite cannot check a reference to columns that are no key, nor a key that needs a collation or
-/// a function of the application's own connections. It refuses writes to such a key too.
-bool is_uncheckable_key(const Error& error) {
-  constexpr std::array kMessages{"foreign key mismatch", "no such collation", "unknown function",
-                                 "no such column", "no query solution"};
-  return std::ranges::any_of(
-      kMessages, [&](const char* text) { return error.message.find(text) != std::string::npos; });
-}
 
 /// For a table that kCountViolations cannot check as a whole. Skips only the uncheckable keys.
 Result<std::int64_t> count_violations_by_key(const StatementRunner& run_statement,
@@ -104,6 +92,13 @@ Result<std::int64_t> run_schema(sqlite3* database, const StatementRunner& run_st
 
 }  // namespace
 
+bool is_uncheckable_key(const Error& error) {
+  constexpr std::array kMessages{"foreign key mismatch", "no such collation", "unknown function",
+                                 "no such column", "no query solution"};
+  return std::ranges::any_of(
+      kMessages, [&](const char* text) { return error.message.find(text) != std::string::npos; });
+}
+
 Status run_checked_schema(sqlite3* database, const StatementRunner& run_statement,
                           std::span<const std::string> schema) {
   auto rows = run_statement({"SAVEPOINT pullwire_schema"});
@@ -124,16 +119,6 @@ Status run_checked_schema(sqlite3* database, const StatementRunner& run_statemen
                                std::to_string(*former_count) + " to " + std::to_string(*count) +
                                "; it runs no ON DELETE or ON UPDATE action",
                            ErrorCode::invalid_argument);
-}
-
-void ReplaceMonitor::install_hook(sqlite3* database) {
-  const auto handle_change = [](void* monitor, sqlite3* changed_database, int operation,
-                                const char* /*schema_name*/, const char* table_name,
-                                sqlite3_int64 /*old_rowid*/, sqlite3_int64 /*new_rowid*/) {
-    static_cast<ReplaceMonitor*>(monitor)->record_change(operation, table_name,
-                                                         sqlite3_preupdate_depth(changed_database));
-  };
-  sqlite3_preupdate_hook(database, handle_change, this);
 }
 
 void ReplaceMonitor::record_change(int operation, const char* table_name, int depth) {

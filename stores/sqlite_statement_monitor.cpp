@@ -1,3 +1,6 @@
+// sqlite3.h declares the pre-update hook only with this macro.
+#define SQLITE_ENABLE_PREUPDATE_HOOK
+
 #include "sqlite_statement_monitor.hpp"
 
 #include <algorithm>
@@ -99,6 +102,7 @@ void StatementMonitor::install_hooks(sqlite3* database) {
       }
     } else if (statement == monitor.outermost_statement_) {
       monitor.replace_monitor_.end_statement();
+      monitor.violation_monitor_.end_statement(monitor.database_);
     }
     return 0;
   };
@@ -161,8 +165,16 @@ std::string StatementMonitor::check_pragma(const char* name, const char* value) 
 void StatementMonitor::track_progress(std::shared_ptr<sql::ProgressTime> progress_time) {
   constexpr int kInstructionsPerCall = 1000;
   progress_time_ = std::move(progress_time);
+  const auto handle_change = [](void* context, sqlite3* database, int operation,
+                                const char* schema_name, const char* table_name,
+                                sqlite3_int64 /*old_rowid*/, sqlite3_int64 /*new_rowid*/) {
+    StatementMonitor& monitor = *static_cast<StatementMonitor*>(context);
+    monitor.replace_monitor_.record_change(operation, table_name,
+                                           sqlite3_preupdate_depth(database));
+    monitor.violation_monitor_.record_change(database, operation, schema_name, table_name);
+  };
   if (progress_time_) {
-    replace_monitor_.install_hook(database_);
+    sqlite3_preupdate_hook(database_, handle_change, this);
   }
   const auto handle_progress = [](void* context) {
     static_cast<StatementMonitor*>(context)->record_progress();

@@ -8,6 +8,7 @@
 
 #include "sql_connection.hpp"
 #include "sqlite_foreign_keys.hpp"
+#include "sqlite_violation_monitor.hpp"
 
 namespace pullwire::sqlite {
 
@@ -39,6 +40,7 @@ class StatementMonitor {
     return database_ != nullptr ? replace_monitor_.check_replacements(database_, run_statement)
                                 : Status();
   }
+  ViolationMonitor& get_violation_monitor() { return violation_monitor_; }
   /// Explains the latest SQLITE_AUTH.
   const std::string& get_refusal_reason() const { return refusal_reason_; }
   /// Calls `sqlite3_step`.
@@ -58,6 +60,7 @@ class StatementMonitor {
   /// Empty unless a DROP TABLE is being compiled.
   std::string dropped_table_name_;
   ReplaceMonitor replace_monitor_;
+  ViolationMonitor violation_monitor_;
   const void* outermost_statement_ = nullptr;
   std::string refusal_reason_;
   /// Whether the compilation of a query has begun, and no statement has started since.

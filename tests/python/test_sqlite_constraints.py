@@ -69,6 +69,43 @@ class SqliteConstraintTest(EndpointCase):
         )
         self.assertEqual(self.read_column("SELECT account FROM ledger"), [0, 1, 2, 4, 5])
 
+    def test_repair_of_an_older_violation_hides_no_new_one(self) -> None:
+        # Entry 1 lacks its account. Each batch ends with a statement that repairs it.
+        batches = {
+            1: ["INSERT INTO ledger VALUES (2, 'b', 99)"],
+            2: ["UPDATE ledger SET account = 99 WHERE id = 0"],
+            3: ["DELETE FROM accounts WHERE id = 5"],
+            4: ["UPDATE accounts SET bank = 'c' WHERE id = 5"],
+            5: ["INSERT INTO ledger VALUES (2, 'B', 8)", "INSERT INTO accounts VALUES (8, 'b')"],
+        }
+        with contextlib.closing(sqlite3.connect(self.directory / "ledger.db")) as database:
+            database.executescript(
+                """CREATE TABLE accounts (id INTEGER, bank COLLATE NOCASE, PRIMARY KEY (bank, id));
+                CREATE TABLE ledger (id INTEGER PRIMARY KEY, bank, account,
+                    FOREIGN KEY (bank, account) REFERENCES Accounts DEFERRABLE INITIALLY DEFERRED);
+                INSERT INTO accounts VALUES (5, 'b');
+                INSERT INTO ledger VALUES (0, 'b', 5), (1, 'b', 7)"""
+            )
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            if statements := batches.get(messages[0].tag):
+                for statement in [*statements, "INSERT INTO accounts VALUES (7, 'b')"]:
+                    transaction.execute(statement)
+
+        self.open_consumer([], apply=apply, max_batch_size=1, max_delivery_count=1)
+        sender = self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        outcomes = {}
+        for tag in batches:
+            # The message with the tag 0 shows that the database accepts others.
+            connection.send(b"x", tag=tag)
+            connection.send(b"x", tag=0)
+            outcomes |= {c.tag: c.outcome for c in self.take_completions(sender) if c.tag}
+        self.assertEqual(
+            outcomes, dict.fromkeys(batches, Outcome.REJECTED) | {5: Outcome.DELIVERED}
+        )
+        self.assertEqual(self.read_column("PRAGMA foreign_key_check"), [])
+
     def test_foreign_key_is_enforced_by_default(self) -> None:
         self.check_missing_account("REFERENCES accounts")
 
