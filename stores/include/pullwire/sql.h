@@ -88,6 +88,8 @@ pullwire_status pullwire_postgres_claim_receipts(struct pg_conn* connection,
 
 /* The consumer owns the result. Do not free it, and do not receive messages or events from it. */
 pullwire_receiver* pullwire_consumer_get_receiver(pullwire_consumer* consumer);
+/* In a callback of the consumer, this fails with PULLWIRE_INVALID_ARGUMENT. Such a callback
+ * must not free the consumer. */
 pullwire_status pullwire_consumer_close(pullwire_consumer* consumer, int64_t timeout);
 void pullwire_consumer_free(pullwire_consumer* consumer);
 
