@@ -17,6 +17,8 @@ constexpr Duration kFoldInterval = 2s;
 /// For this long after a failed append, each append runs before `apply`, so that steady recalls do
 /// not waste its work.
 constexpr Duration kEagerAppendTime = 1s;
+/// How long a worker waits, before a transaction, for the writes that its previous one has blocked.
+constexpr Duration kMaxWritePause = 2s;
 /// Each recall ends a checkout, so so many failures in a row have another cause.
 constexpr int kMaxAppendAttemptCount = 32;
 
@@ -35,13 +37,15 @@ class RowClaimWriter final : public ClaimWriter {
 /// Has one log for each database connection.
 class LogClaimWriter final : public ClaimWriter {
  public:
-  explicit LogClaimWriter(ConsumerStore& store) : folder_(store) {}
+  explicit LogClaimWriter(ConsumerStore& store)
+      : locks_(*store.application_locks), folder_(store) {}
 
   Result<std::vector<ClaimResult>> claim_receipts(WorkerTransaction& rows,
                                                   std::span<const Receipt> receipts) override {
     if (const Status status = open_log(); !status) {
       return status.error();
     }
+    locks_.wait_for_writes(writer_->get_connection_keys(), kMaxWritePause);
     for (int attempt_count = 1;; ++attempt_count) {
       Result<std::vector<ClaimResult>> claims = std::vector(receipts.size(), ClaimResult::granted);
       if (!writer_->grant_claims(receipts)) {
@@ -132,6 +136,7 @@ class LogClaimWriter final : public ClaimWriter {
     return result ? Status() : result.error();
   }
 
+  ApplicationLocks& locks_;
   LogFolder folder_;
   std::optional<LogWriter> writer_;
   Clock::time_point fold_time_;

@@ -11,6 +11,7 @@ namespace pullwire::postgres {
 class ServerConnection : public sql::Connection {
  public:
   bool take_disk_failure() final { return std::exchange(has_disk_failed_, false); }
+  bool has_lock_timeout() const final { return error_state_ == "55P03"; }
   Status check_deferred_constraints() final;
   sql::SequenceFault find_sequence_fault(const MessageId& id) final;
 

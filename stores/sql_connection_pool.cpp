@@ -36,28 +36,28 @@ Status ConnectionPool::add_connection(std::unique_ptr<Connection> connection) {
   return {};
 }
 
+bool ConnectionPool::would_take_spare(TransactionKind kind, std::size_t connection_count) const {
+  const std::size_t writer_count =
+      user_counts_.at(static_cast<std::size_t>(TransactionKind::write)) +
+      user_counts_.at(static_cast<std::size_t>(TransactionKind::takeover));
+  return kind != TransactionKind::read && database_.has_connection_limit() && writer_count != 0 &&
+         connection_count < writer_count + 2;
+}
+
 Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind kind,
                                                               Duration timeout) {
+  const Clock::time_point start_time = Clock::now();
   const Clock::time_point deadline =
-      Clock::now() + std::min<Duration>(timeout, std::chrono::years(1));
+      start_time + std::min<Duration>(timeout, std::chrono::years(1));
   std::size_t& user_count = user_counts_.at(static_cast<std::size_t>(kind));
-  Error error{ErrorCode::storage,
-              "no database connection of the receipt store became free within statement_timeout"};
   std::unique_lock lock(mutex_);
   while (true) {
     const Clock::time_point now = Clock::now();
     const Clock::time_point open_time =
         open_count_ == 0 ? now : std::max(growth_time_, worker_priority_end_time_);
-    if (user_count >= database_.max_connections_per_kind ||
-        (idle_connections_.empty() && now < open_time)) {
-      if (now >= deadline) {
-        return error;
-      }
-      changed_.wait_until(lock, now < open_time ? std::min(open_time, deadline) : deadline);
-      continue;
-    }
-    ++user_count;
-    if (!idle_connections_.empty()) {
+    const bool is_within_limit = user_count < database_.max_connections_per_kind;
+    if (is_within_limit && !idle_connections_.empty() && !would_take_spare(kind, open_count_)) {
+      ++user_count;
       {
         Lease lease(*this, kind, std::move(idle_connections_.back()));
         idle_connections_.pop_back();
@@ -68,26 +68,46 @@ Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind ki
         lease.mark_failed();
       }
       lock.lock();
-      continue;
+    } else if (is_within_limit && now >= open_time &&
+               (idle_connections_.empty() ||
+                would_take_spare(kind, open_count_ + opening_count_))) {
+      if (const Status status = grow_pool(kind, lock); !status) {
+        return status.error();
+      }
+    } else if (now >= deadline && failure_time_ > start_time) {
+      return Error{ErrorCode::storage,
+                   "a database connection of the receipt store has failed, and no other became "
+                   "free within statement_timeout"};
+    } else {
+      const Clock::time_point wake_time = now < deadline ? deadline : now + kGrowthRetryInterval;
+      changed_.wait_until(lock, now < open_time ? std::min(open_time, wake_time) : wake_time);
     }
-    lock.unlock();
-    auto connection = database_.open_connection(ConnectionPurpose::receipts);
-    const bool is_refused = !connection && database_.has_connection_limit();
-    auto verified = connection ? adopt_connection(std::move(*connection)) : connection.error();
-    lock.lock();
-    if (verified) {
-      growth_time_ = {};
-      ++open_count_;
-      return Lease(*this, kind, std::move(*verified));
-    }
-    --user_count;
-    changed_.notify_all();
-    if (!is_refused || open_count_ == 0) {
-      return verified.error();
-    }
-    error = verified.error();
-    growth_time_ = Clock::now() + kGrowthRetryInterval;
   }
+}
+
+Status ConnectionPool::grow_pool(TransactionKind kind, std::unique_lock<std::mutex>& lock) {
+  std::size_t& user_count = user_counts_.at(static_cast<std::size_t>(kind));
+  ++user_count;
+  ++opening_count_;
+  lock.unlock();
+  auto connection = database_.open_connection(ConnectionPurpose::receipts);
+  const bool is_refused = !connection && database_.has_connection_limit();
+  auto verified = connection ? adopt_connection(std::move(*connection)) : connection.error();
+  lock.lock();
+  --user_count;
+  --opening_count_;
+  changed_.notify_all();
+  if (verified) {
+    growth_time_ = {};
+    ++open_count_;
+    idle_connections_.push_back(std::move(*verified));
+    return {};
+  }
+  if (!is_refused || open_count_ == 0) {
+    return verified.error();
+  }
+  growth_time_ = Clock::now() + kGrowthRetryInterval;
+  return {};
 }
 
 void ConnectionPool::end_lease(Lease& lease) {
@@ -100,6 +120,9 @@ void ConnectionPool::end_lease(Lease& lease) {
     close_idle_connections(0);
   }
   const std::scoped_lock lock(mutex_);
+  if (lease.ending_ == Lease::Ending::close_all) {
+    failure_time_ = now;
+  }
   open_count_ -= std::erase_if(idle_connections_, [&](const VerifiedConnection& idle) {
     return now > idle.use_time + kIdleConnectionTimeout;
   });
@@ -149,30 +172,21 @@ bool ConnectionPool::close_idle_connections(std::size_t max_count) {
 Result<VerifiedConnection> ConnectionPool::adopt_connection(
     std::unique_ptr<Connection> connection) {
   VerifiedConnection verified{.connection = std::move(connection), .use_time = Clock::now()};
-  const Status status = verify_connection(verified);
-  const char* query = database_.dialect.get_process_id;
-  const auto rows =
-      status ? verified.connection->run_statement({query != nullptr ? query : "SELECT 0"})
-             : status.error();
-  if (!rows) {
-    return rows.error();
-  }
-  verified.process_id = std::get<std::int64_t>(rows->at(0).at(0));
-  activity_.mark_idle(verified.process_id);
-  const Status terminated = terminate_abandoned_commits(*verified.connection);
-  return terminated ? Result(std::move(verified)) : terminated.error();
+  Status status = verify_connection(verified);
+  status = status ? terminate_abandoned_commits(*verified.connection) : status;
+  return status ? Result(std::move(verified)) : status.error();
 }
 
 Status ConnectionPool::terminate_abandoned_commits(Connection& connection) const {
   const Dialect& dialect = database_.dialect;
-  const std::string ids = activity_.format_abandoned_ids();
-  if (dialect.terminate_replica_waits == nullptr || ids == "{}") {
+  const std::string markers = activity_.format_abandoned_markers();
+  if (dialect.terminate_replica_waits == nullptr || markers == "{}") {
     return {};
   }
-  // A pooler may have given such a process to another client, whose commit is more recent.
+  // A more recent commit may still get its confirmation.
   const auto min_wait_ms = database_.statement_timeout / 2 / std::chrono::milliseconds(1);
-  const std::vector<Statement> statements{{dialect.assume_login_role},
-                                          {dialect.terminate_replica_waits, {ids, min_wait_ms}}};
+  const std::vector<Statement> statements{
+      {dialect.assume_login_role}, {dialect.terminate_replica_waits, {markers, min_wait_ms}}};
   const auto rows = connection.run_statements(statements, {});
   return rows ? Status() : rows.error();
 }

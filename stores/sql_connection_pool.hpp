@@ -14,8 +14,6 @@ namespace pullwire::sql {
 /// A connection that leads to the complete store, and not to a copy of it.
 struct VerifiedConnection {
   std::unique_ptr<Connection> connection;
-  /// As the server knows it. A connection pooler shows its clients another one.
-  std::int64_t process_id = 0;
   bool has_legacy_tables = false;
   /// The session's default.
   IsolationLevel isolation_level = IsolationLevel::read_committed;
@@ -25,7 +23,8 @@ struct VerifiedConnection {
 
 /// Has at most `Database::max_connections_per_kind` connections for each TransactionKind, so that
 /// writes that wait for locks delay neither a read nor the takeover that frees those locks. If the
-/// server allows fewer, callers share the ones that it has allowed. Thread-safe.
+/// server allows fewer, callers share the ones that it has allowed. Of two or more, one is always
+/// left for reads, and so for the termination of a blocker. Thread-safe.
 class ConnectionPool {
  public:
   /// The exclusive use of a connection. Unless it is marked reusable, its end closes the
@@ -61,7 +60,8 @@ class ConnectionPool {
 
   /// Adds the connection that has opened the store.
   Status add_connection(std::unique_ptr<Connection> connection);
-  /// Waits up to `timeout` while other callers use all connections that `kind` may have.
+  /// Waits while other callers use all connections that `kind` may have. That alone is no error:
+  /// it fails after `timeout` only if a connection has failed during the wait.
   Result<Lease> take_connection(TransactionKind kind, Duration timeout);
   /// Opens a connection outside the pool. If the server refuses it, the pool closes all but one of
   /// its own, because the server may have no free slot.
@@ -73,6 +73,12 @@ class ConnectionPool {
  private:
   using Clock = std::chrono::steady_clock;
 
+  /// Whether a caller of `kind` would take the last connection that no write or takeover has.
+  /// `connection_count` is the size of the pool. Requires `mutex_`.
+  bool would_take_spare(TransactionKind kind, std::size_t connection_count) const;
+  /// Opens a connection, with `lock` released, and adds it to the idle ones. A refusal is no error
+  /// if the pool has another connection.
+  Status grow_pool(TransactionKind kind, std::unique_lock<std::mutex>& lock);
   Result<VerifiedConnection> adopt_connection(std::unique_ptr<Connection> connection);
   /// A commit that waits for a replica notices neither `statement_timeout` nor its closed socket.
   /// Without this, each timeout would add a session at the server.
@@ -97,6 +103,9 @@ class ConnectionPool {
   std::vector<VerifiedConnection> idle_connections_;
   /// The idle and the leased connections.
   std::size_t open_count_ = 0;
+  std::size_t opening_count_ = 0;
+  /// When a connection last failed.
+  Clock::time_point failure_time_;
   /// By TransactionKind, the callers that have a lease or are opening a connection for one.
   std::array<std::size_t, 3> user_counts_{};
   /// After a refusal, the pool opens no connection before this time unless it has none.

@@ -10,27 +10,50 @@ Value make_entry_key(const LogId& log_id) {
 
 }  // namespace
 
+Status LogTransaction::lock_selected_rows(std::span<const RowCondition> conditions) {
+  Statement statement{get_dialect().log.lock_selected_rows};
+  for (const auto& [key, token] : conditions) {
+    statement.batch.push_back({Blob{key}, Blob{token}});
+  }
+  queue_statement(std::move(statement));
+  return {};
+}
+
 Status LogTransaction::append_entry(const LogId& log_id, LogEntry entry,
                                     std::uint64_t incarnation) {
   queue_statement({get_dialect().log.append_entry,
                    {make_entry_key(log_id), make_value(entry.index), Blob{std::move(entry.bytes)},
-                    make_value(incarnation)}});
+                    make_value(incarnation), marker_}});
   return {};
 }
 
-Status LogTransaction::append_at_end(const LogId& log_id, std::string bytes) {
+void LogTransaction::queue_append_at_end(const LogId& log_id, std::string bytes) {
+  const auto limit_lock_wait = [this](std::int64_t timeout_ms) {
+    if (append_timeout_ms_ != 0) {
+      queue_statement({.text = get_dialect().limit_lock_wait,
+                       .parameters = {timeout_ms},
+                       .is_instant = true,
+                       .has_unused_rows = true});
+    }
+  };
+  limit_lock_wait(append_timeout_ms_);
   queue_statement(
       {get_dialect().log.append_at_end, {make_entry_key(log_id), Blob{std::move(bytes)}}});
+  limit_lock_wait(0);
+}
+
+Status LogTransaction::append_at_end(const LogId& log_id, std::string bytes) {
+  queue_append_at_end(log_id, std::move(bytes));
   return {};
 }
 
 Status LogTransaction::commit_at_end(const LogId& log_id, std::string bytes) {
   queue_lazy_commit();
-  queue_statement({get_dialect().begin_write});
-  Status status = append_at_end(log_id, std::move(bytes));
+  queue_begin();
+  queue_append_at_end(log_id, std::move(bytes));
   queue_lazy_commit();
-  queue_statement({get_dialect().begin_write});
-  return status;
+  queue_begin();
+  return {};
 }
 
 Result<std::vector<std::vector<LogEntry>>> LogTransaction::read_entries(
@@ -57,6 +80,16 @@ Status LogTransaction::delete_entries(const LogRange& range) {
   queue_statement({get_dialect().log.delete_entries,
                    {make_entry_key(range.log_id), make_value(range.begin), make_value(range.end)}});
   return {};
+}
+
+void LogTransaction::queue_begin() {
+  queue_statement({.text = get_dialect().begin_write, .is_instant = true});
+  if (get_dialect().mark_transaction != nullptr) {
+    queue_statement({.text = get_dialect().mark_transaction,
+                     .parameters = {marker_},
+                     .is_instant = true,
+                     .has_unused_rows = true});
+  }
 }
 
 void LogTransaction::queue_lazy_commit() {

@@ -9,10 +9,13 @@ namespace pullwire::sql {
 /// For a connection of the library's own. It has a LogTable if the dialect has LogStatements.
 class LogTransaction : public RowTransaction, public LogTable {
  public:
-  using RowTransaction::RowTransaction;
+  /// `marker` is from `StoreActivity::create_marker`.
+  LogTransaction(const Dialect& dialect, Connection& connection, std::int64_t marker)
+      : RowTransaction(dialect, connection, {}), marker_(marker) {}
 
   LogTable* get_log_table() override { return get_dialect().has_receipt_log() ? this : nullptr; }
 
+  Status lock_selected_rows(std::span<const RowCondition> conditions) override;
   Status append_entry(const LogId& log_id, LogEntry entry, std::uint64_t incarnation) override;
   Status append_at_end(const LogId& log_id, std::string bytes) override;
   Status commit_at_end(const LogId& log_id, std::string bytes) override;
@@ -23,6 +26,20 @@ class LogTransaction : public RowTransaction, public LogTable {
  protected:
   /// Queues a commit that waits for neither the disk nor a replica.
   void queue_lazy_commit();
+  /// Queues the start of a transaction that has the marker.
+  void queue_begin();
+  std::int64_t get_marker() const { return marker_; }
+  /// Limits the wait of each later `append_at_end` and `commit_at_end` for a log's next index.
+  void limit_append_wait(std::chrono::milliseconds timeout) {
+    append_timeout_ms_ = timeout.count();
+  }
+
+ private:
+  void queue_append_at_end(const LogId& log_id, std::string bytes);
+
+  std::int64_t marker_;
+  /// 0 is no limit.
+  std::int64_t append_timeout_ms_ = 0;
 };
 
 }  // namespace pullwire::sql

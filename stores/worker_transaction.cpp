@@ -69,15 +69,14 @@ Status WorkerTransaction::handle_wait(Duration wait_time) {
   }
   // Only a receiver blocks a claim. What blocks `apply` may be any client.
   if (!has_claims_ && get_dialect().has_receipt_log()) {
-    store_.terminate_stalled_blockers(process_id_, wait_time);
+    store_.terminate_stalled_blockers(get_marker(), wait_time);
   }
   return {};
 }
 
 void WorkerTransaction::publish_keys(std::span<const std::string> keys) {
   if (std::exchange(has_published_keys_, !keys.empty()) != !keys.empty()) {
-    store_.get_activity().set_worker_keys(worker_, keys);
-    store_.application_locks->set_keys(worker_, keys, std::chrono::steady_clock::now());
+    store_.application_locks->set_keys(worker_, keys);
   }
 }
 

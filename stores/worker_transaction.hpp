@@ -12,17 +12,16 @@ class WorkerTransaction final : public LogTransaction {
  public:
   /// `worker` is the same for all transactions of one worker.
   WorkerTransaction(ConsumerStore& store, const void* worker, Connection& connection,
-                    std::int64_t process_id)
-      : LogTransaction(store.get_database().dialect, connection, {}),
+                    std::int64_t marker)
+      : LogTransaction(store.get_database().dialect, connection, marker),
         store_(store),
         worker_(worker),
-        connection_(connection),
-        process_id_(process_id) {}
+        connection_(connection) {}
   WorkerTransaction(const WorkerTransaction&) = delete;
   WorkerTransaction& operator=(const WorkerTransaction&) = delete;
   ~WorkerTransaction() override { publish_keys({}); }
 
-  void begin_checkout() { queue_statement({get_dialect().begin_write}); }
+  void begin_checkout() { queue_begin(); }
   /// Commits a checkout. The commit of its first claim makes it durable.
   Status commit() override;
   void begin_apply();
@@ -47,7 +46,6 @@ class WorkerTransaction final : public LogTransaction {
   ConsumerStore& store_;
   const void* worker_;
   Connection& connection_;
-  std::int64_t process_id_;
   std::span<const std::string> connection_keys_;
   bool has_published_keys_ = false;
   bool has_begun_apply_ = false;

@@ -76,7 +76,7 @@ void advance_receipt(Receipt& receipt, std::mt19937_64& random) {
 void commit_batch(sql::ConsumerStore& store, const sql::WorkerConnection& connection,
                   sql::ClaimWriter* claim_writer, std::span<const Receipt> receipts,
                   sql::Statement insertion) {
-  sql::WorkerTransaction rows(store, &connection, *connection.connection, connection.process_id);
+  sql::WorkerTransaction rows(store, &connection, *connection.connection, connection.marker);
   if (claim_writer == nullptr) {
     rows.queue_statement({.text = "BEGIN", .is_instant = true});
     rows.queue_statement(std::move(insertion));

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <set>
 
 #include "base/check.hpp"
 #include "store/receipt_log/log_table.hpp"
@@ -35,6 +36,14 @@ class LogTransaction final : public ReceiptTransaction, public LogTable {
   Status commit() override { return inner_->commit(); }
   std::uint64_t get_incarnation() const override { return inner_->get_incarnation(); }
   LogTable* get_log_table() override { return this; }
+
+  Status lock_selected_rows(std::span<const RowCondition> conditions) override {
+    std::set<std::string> keys;
+    for (const RowCondition& condition : conditions) {
+      keys.insert(condition.key);
+    }
+    return lock_rows(std::vector(keys.begin(), keys.end()));
+  }
 
   Status append_entry(const LogId& log_id, LogEntry entry, std::uint64_t incarnation) override {
     const std::vector<LogEntry> previous = list_entries({log_id, entry.index - 1, entry.index});

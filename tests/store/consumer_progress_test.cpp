@@ -291,19 +291,19 @@ TEST_F(ConsumerProgress, TheServerEndsTheStatementOfAWorkerWhoseConnectionHasClo
 
 TEST_F(ConsumerProgress, ACancellationWaitsForASlowApplyWithoutFailing) {
   backend_.store_options.statement_timeout = 2s;
-  queue_batch({.apply = insert_messages}, {1});
+  const auto has_failed = std::make_shared<std::atomic<bool>>(false);
+  const auto handle_event = [has_failed](Receiver& /*receiver*/, const Event& event) {
+    *has_failed = *has_failed || event.kind == EventKind::storage_failed;
+  };
+  queue_batch({.apply = insert_messages, .handle_event = handle_event}, {1});
   ASSERT_THAT(sender_.cancel(message_ids_[1]), IsOk());
-  // The server's timeout ends each attempt to take the lock, and the same session makes the next.
-  const char* query =
-      "SELECT pid || ' ' || xact_start FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
-  std::map<int, std::set<std::string>> attempts;
-  wait_until([&] {
-    const std::string attempt = query_value(query);
-    return !attempt.empty() && attempts[std::stoi(attempt)].insert(attempt).second &&
-           attempts[std::stoi(attempt)].size() == 2;
-  });
+  // The write outlasts statement_timeout, outside the database.
+  std::this_thread::sleep_for(2500ms);
+  wait_until([&] { return query_value("SELECT count(*) FROM pg_locks WHERE NOT granted") == "0"; });
   is_blocked_ = false;
   EXPECT_THAT(collect_tags(2, Outcome::delivered), ::testing::Contains(0));
+  EXPECT_FALSE(*has_failed);
+  EXPECT_EQ(failure_count_, 0);
 }
 
 TEST_F(ConsumerProgress, ACancellationBehindASlowApplyDelaysNoOtherSendersWrite) {

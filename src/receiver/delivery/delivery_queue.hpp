@@ -58,11 +58,11 @@ class DeliveryQueue {
     application_wait_time_ = std::move(time);
   }
   /// The same.
-  void set_application_locks(std::shared_ptr<const ApplicationLocks> locks) {
+  void set_application_locks(std::shared_ptr<ApplicationLocks> locks) {
     application_locks_ = std::move(locks);
   }
   /// May return null.
-  const ApplicationLocks* get_application_locks() const { return application_locks_.get(); }
+  ApplicationLocks* get_application_locks() const { return application_locks_.get(); }
   /// Reports a write that has hung, unless writes have recently waited for the application.
   void check_write_stall(Instant now, StorageHealth& health, std::vector<Event>& events) const {
     if (!application_wait_time_ || now >= application_wait_time_->load() + kStorageStallTime) {
@@ -194,7 +194,7 @@ class DeliveryQueue {
   const std::uint32_t max_delivery_count_;
   std::atomic<bool> is_store_shared_;
   std::shared_ptr<const std::atomic<Instant>> application_wait_time_;
-  std::shared_ptr<const ApplicationLocks> application_locks_;
+  std::shared_ptr<ApplicationLocks> application_locks_;
   std::atomic<Duration> suspended_time_{};
   /// The sum of `retries.get_bytes()` over the partitions.
   std::atomic<std::uint64_t> delayed_bytes_ = 0;

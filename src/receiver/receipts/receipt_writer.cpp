@@ -1,6 +1,7 @@
 #include "receiver/receipts/receipt_writer.hpp"
 
 #include <algorithm>
+#include <functional>
 #include <utility>
 
 #include "receiver/delivery/delivery_queue.hpp"
@@ -12,81 +13,96 @@ namespace pullwire {
 namespace {
 
 constexpr Duration kDeferralPollInterval = 5ms;
-/// A write that has been deferred this long waits for the next transaction in the database, so that
-/// a series of short ones cannot starve it.
-constexpr Duration kMaxDeferralTime = 250ms;
+/// A deferred write first looks this long for a gap between two transactions, which costs the
+/// worker nothing.
+constexpr Duration kPauseRequestDelay = 100ms;
+constexpr Duration kBlockedRetryInterval = 20ms;
 
-std::optional<WriteOperation> take_write(Instant now, ConnectionRecord& record) {
-  WriteOperation operation = record.take_write(now);
+}  // namespace
+
+ReceiptWriter::~ReceiptWriter() {
+  for (const auto& record : commits_.take_records()) {
+    end_deferral(*record);
+    record->discard_lookups();
+  }
+}
+
+Instant ReceiptWriter::get_deadline(Instant now) const {
+  return std::min(commits_.get_deadline(now),
+                  deferrals_.empty() ? kNever : now + kDeferralPollInterval);
+}
+
+bool ReceiptWriter::defer_write(Instant now, ConnectionRecord& record, std::size_t record_count) {
+  auto deferral = deferrals_.find(&record);
+  const bool was_deferred = deferral != deferrals_.end();
+  // A record whose blocked write is being repeated may be due a second time.
+  if (was_deferred && deferral->second.is_in_flight) {
+    return true;
+  }
+  // The short wait of a first attempt can delay only other connections.
+  if (record.has_ended() || (!was_deferred && record_count == 1)) {
+    return false;
+  }
+  if (ApplicationLocks* locks = queue_.get_application_locks();
+      locks != nullptr && locks->is_used()) {
+    std::string key = make_row_key(RowKind::connection, record.get_source().key);
+    if (locks->is_locked(key)) {
+      deferral = deferrals_.try_emplace(&record, Deferral{now + kPauseRequestDelay}).first;
+      if (now >= deferral->second.pause_time) {
+        locks->request_pause(&record, std::move(key));
+      }
+      return true;
+    }
+  }
+  return was_deferred && now < deferral->second.retry_time;
+}
+
+void ReceiptWriter::end_deferral(const ConnectionRecord& record) {
+  ApplicationLocks* locks = queue_.get_application_locks();
+  if (deferrals_.erase(&record) != 0 && locks != nullptr) {
+    locks->end_pause(&record);
+  }
+}
+
+std::optional<WriteOperation> ReceiptWriter::take_write(Instant now, ConnectionRecord& record) {
+  std::optional<WriteOperation> operation;
+  if (const auto deferral = deferrals_.find(&record); deferral != deferrals_.end()) {
+    operation.swap(deferral->second.operation);
+    deferral->second.is_in_flight = true;
+  }
+  if (!operation) {
+    operation = record.take_write(now);
+  }
   if (record.has_ended()) {
     // A successor of the same key may be in this transaction.
     WriteResult result{.is_fenced = true};
-    record.finish_write(now, operation, result);
+    finish_write(now, record, *operation, result);
     return std::nullopt;
   }
   return operation;
 }
 
-}  // namespace
-
-ReceiptWriter::~ReceiptWriter() {
-  for (auto* commits : {&commits_, &blocked_commits_}) {
-    std::ranges::for_each(commits->take_records(), &ConnectionRecord::discard_lookups);
+void ReceiptWriter::finish_write(Instant now, ConnectionRecord& record, WriteOperation& operation,
+                                 WriteResult& result) {
+  end_deferral(record);
+  if (result.is_blocked) {
+    deferrals_[&record] = {now, now + kBlockedRetryInterval, std::move(operation)};
+    commits_.add_record(record.shared_from_this());
+  } else {
+    record.finish_write(now, operation, result);
   }
-}
-
-Instant ReceiptWriter::get_deadline(Instant now) const {
-  return std::min({commits_.get_deadline(now), blocked_commits_.get_deadline(now),
-                   deferral_times_.empty() ? kNever : now + kDeferralPollInterval});
-}
-
-std::optional<Instant> ReceiptWriter::find_lock_time(ConnectionRecord& record) const {
-  const ApplicationLocks* locks = queue_.get_application_locks();
-  if (locks == nullptr || !locks->is_used() || record.has_ended()) {
-    return std::nullopt;
-  }
-  return locks->find_lock_time(make_row_key(RowKind::connection, record.get_source().key));
-}
-
-bool ReceiptWriter::defer_write(Instant now, const std::shared_ptr<ConnectionRecord>& record) {
-  const std::optional<Instant> lock_time = find_lock_time(*record);
-  if (lock_time && *lock_time <= deferral_times_.try_emplace(record.get(), now).first->second +
-                                     kMaxDeferralTime) {
-    commits_.add_record(record);
-    return true;
-  }
-  // After a long deferral, a missing lock may only be the gap between two slow transactions.
-  if (const auto deferral = deferral_times_.extract(record.get());
-      deferral && now > deferral.mapped() + kMaxDeferralTime) {
-    blocked_commits_.add_record(record);
-    return true;
-  }
-  return false;
 }
 
 std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::size_t record_count) {
-  const auto finish_write = [this](Instant time, ConnectionRecord& record,
-                                   const WriteOperation& operation, WriteResult& result) {
-    blocked_records_.erase(&record);
-    record.finish_write(time, operation, result);
-  };
-  const auto take_unblocked_write = [&](const auto& record) -> std::optional<WriteOperation> {
-    if (blocked_records_.contains(record.get())) {
+  const auto take_due_write = [&](const auto& record) -> std::optional<WriteOperation> {
+    if (defer_write(now, *record, record_count)) {
       commits_.add_record(record);
       return std::nullopt;
     }
-    return record_count > 1 && defer_write(now, record) ? std::nullopt : take_write(now, *record);
+    return take_write(now, *record);
   };
-  const auto take_blocked_write = [&](const auto& record) {
-    std::optional<WriteOperation> operation = take_write(now, *record);
-    if (operation) {
-      blocked_records_.insert(record.get());
-    }
-    return operation;
-  };
-  auto request = commits_.take_request(now, take_unblocked_write, finish_write);
-  return request ? std::move(request)
-                 : blocked_commits_.take_request(now, take_blocked_write, finish_write);
+  return commits_.take_request(now, take_due_write,
+                               std::bind_front(&ReceiptWriter::finish_write, this));
 }
 
 }  // namespace pullwire

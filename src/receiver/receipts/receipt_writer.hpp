@@ -3,19 +3,19 @@
 
 #include <map>
 #include <memory>
-#include <set>
+#include <optional>
 
 #include "receiver/receipts/commit_queue.hpp"
 #include "store/receipts/store_requests.hpp"
 
 namespace pullwire {
 
-/// A write locks its connection's row. One that would wait for a transaction of the application is
-/// deferred, or goes into a separate transaction, so that it delays no other connection.
+/// No write waits in the store for a consumer's `apply`. It waits here, where it delays no other
+/// connection, and the worker then lets it run between two transactions.
 class ReceiptWriter {
  public:
   ReceiptWriter(const DeliveryQueue& queue, std::vector<Event>& events)
-      : queue_(queue), commits_(queue, events), blocked_commits_(queue, events) {}
+      : queue_(queue), commits_(queue, events) {}
   ReceiptWriter(const ReceiptWriter&) = delete;
   ReceiptWriter& operator=(const ReceiptWriter&) = delete;
   ~ReceiptWriter();
@@ -28,24 +28,31 @@ class ReceiptWriter {
   std::unique_ptr<StoreRequest> take_request(Instant now, std::size_t record_count);
   /// Returns when a failed transaction or a deferred write is due again, if that is after `now`.
   Instant get_deadline(Instant now) const;
-  bool empty() const { return commits_.empty() && blocked_commits_.empty(); }
+  bool empty() const { return commits_.empty(); }
   /// Whether the latest transaction has failed.
-  bool has_failed() const { return commits_.has_failed() || blocked_commits_.has_failed(); }
+  bool has_failed() const { return commits_.has_failed(); }
 
  private:
-  /// Returns when the application's transaction began that has locked the row of `record`.
-  std::optional<Instant> find_lock_time(ConnectionRecord& record) const;
-  /// If the write of `record` would wait, adds it to one of the queues again and returns true.
-  bool defer_write(Instant now, const std::shared_ptr<ConnectionRecord>& record);
+  /// Lasts until the end of the record's next attempt in the store.
+  struct Deferral {
+    /// From this time on, the record's worker is asked to pause.
+    Instant pause_time;
+    Instant retry_time = Instant::min();
+    /// The write that the store has returned as blocked, which precedes the record's next one.
+    std::optional<WriteOperation> operation;
+    bool is_in_flight = false;
+  };
+
+  /// Returns whether the write of `record` must wait.
+  bool defer_write(Instant now, ConnectionRecord& record, std::size_t record_count);
+  std::optional<WriteOperation> take_write(Instant now, ConnectionRecord& record);
+  void finish_write(Instant now, ConnectionRecord& record, WriteOperation& operation,
+                    WriteResult& result);
+  void end_deferral(const ConnectionRecord& record);
 
   const DeliveryQueue& queue_;
   CommitQueue<WriteOperation, write_receipts> commits_;
-  /// For the writes that wait in the database.
-  CommitQueue<WriteOperation, write_receipts> blocked_commits_;
-  /// The records whose writes `blocked_commits_` has in flight.
-  std::set<const ConnectionRecord*> blocked_records_;
-  /// When each deferred record was first deferred.
-  std::map<const ConnectionRecord*, Instant> deferral_times_;
+  std::map<const ConnectionRecord*, Deferral> deferrals_;
 };
 
 }  // namespace pullwire

@@ -101,6 +101,14 @@ class CheckoutResolver {
     return cache_.request_row(make_log_key(log_id)).version == 0;
   }
 
+  void mark_blocked(const ReplayedStreams& streams) {
+    for (const ReplayedStream& stream : std::views::values(streams)) {
+      if (is_recalled(stream)) {
+        cache_.mark_blocked(make_row_key(RowKind::connection, stream.checkout.connection));
+      }
+    }
+  }
+
   Status append_recalls(Status (LogTable::*append)(const LogId&, std::string)) {
     for (const auto& [log_id, streams] : logs_) {
       if (is_retired(log_id) || log_id == cache_.get_own_log()) {
@@ -116,6 +124,9 @@ class CheckoutResolver {
       if (!stream_ids.empty()) {
         const std::string recall = encode_stream_ids(log_id, LogEntryKind::recall, stream_ids);
         if (Status status = (table_.*append)(log_id, recall); !status) {
+          if (status.error().code == ErrorCode::would_block) {
+            mark_blocked(streams);
+          }
           return status;
         }
       }

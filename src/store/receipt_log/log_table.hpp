@@ -31,12 +31,23 @@ struct LogRange {
   std::uint64_t end = INT64_MAX;
 };
 
+/// Selects the row of `key` if its value contains `token`.
+struct RowCondition {
+  std::string key;
+  std::string token;
+};
+
 /// The entries of all logs, in one ReceiptTransaction. An append waits for an open transaction that
-/// has inserted or deleted its index. A method may leave its error to a later read or the commit.
+/// has inserted or deleted its index. In a TransactionKind::write, an append at the end that would
+/// wait long fails with `would_block` instead, which ends the transaction. A method may leave any
+/// other error to a later read or the commit.
 class PULLWIRE_API LogTable {
  public:
   virtual ~LogTable() = default;
 
+  /// Like `ReceiptTransaction::lock_rows`, but need not lock a row that no condition selects. The
+  /// database evaluates `conditions` in the same statement.
+  virtual Status lock_selected_rows(std::span<const RowCondition> conditions) = 0;
   /// Fails unless `index` is free, the database has `incarnation`, and the previous entry, if
   /// `index` is not 0, is of the kind `claims`.
   virtual Status append_entry(const LogId& log_id, LogEntry entry, std::uint64_t incarnation) = 0;

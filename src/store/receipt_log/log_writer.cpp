@@ -171,7 +171,11 @@ Result<std::vector<ClaimResult>> LogWriter::check_out(ReceiptTransaction& transa
   }
   RowCache cache(transaction, LogAccess::resolve_checkouts);
   cache.set_own_log(id_);
-  // All are locked, so that none is recalled while the others are checked out.
+  for (const Receipt& receipt : receipts) {
+    cache.require_ownership(make_row_key(RowKind::connection, make_connection_key(receipt)),
+                            receipt.ownership);
+  }
+  // All that it owns are locked, so that none is recalled while the others are checked out.
   Status status =
       cache.lock_rows(make_row_keys(receipts | std::views::transform(make_connection_key)));
   if (status && incarnation_) {

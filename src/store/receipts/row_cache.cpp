@@ -49,7 +49,45 @@ Status RowCache::lock_rows(std::span<const std::string> keys) {
   if (resolves_checkouts_) {
     held_keys_.insert(keys.begin(), keys.end());
   }
-  return keys.empty() ? Status() : transaction_.lock_rows(keys);
+  if (keys.empty() || required_ownerships_.empty()) {
+    return keys.empty() ? Status() : transaction_.lock_rows(keys);
+  }
+  std::vector<RowCondition> conditions;
+  for (const std::string& key : keys) {
+    const auto required = required_ownerships_.find(key);
+    if (required == required_ownerships_.end()) {
+      conditions.push_back({key});
+      continue;
+    }
+    // The value of a connection row contains the bytes of its owner token.
+    for (const Ownership& ownership : required->second) {
+      const auto& token = ownership.owner_token.bytes;
+      conditions.push_back({key, {token.begin(), token.end()}});
+    }
+  }
+  return transaction_.get_log_table()->lock_selected_rows(conditions);
+}
+
+void RowCache::require_ownership(const std::string& key, const Ownership& ownership) {
+  if (!resolves_checkouts_) {
+    return;
+  }
+  if (auto& ownerships = required_ownerships_[key];
+      std::ranges::count(ownerships, ownership) == 0) {
+    ownerships.push_back(ownership);
+  }
+}
+
+bool RowCache::is_locked(const std::string& key) const {
+  const auto required = required_ownerships_.find(key);
+  if (required == required_ownerships_.end()) {
+    return held_keys_.contains(key);
+  }
+  const auto cached = rows_.find(key);
+  const auto* row =
+      cached != rows_.end() ? std::get_if<ConnectionRow>(&cached->second.content) : nullptr;
+  return held_keys_.contains(key) && row != nullptr &&
+         std::ranges::count(required->second, row->ownership) != 0;
 }
 
 Status RowCache::read_rows(std::span<const std::string> keys) {

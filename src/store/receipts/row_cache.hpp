@@ -72,7 +72,14 @@ class RowCache {
   Status lock_rows(std::span<const std::string> keys);
   /// Reads the distinct `keys` at once, as they are stored. A changed row keeps its content.
   Status read_rows(std::span<const std::string> keys);
-  bool is_locked(const std::string& key) const { return held_keys_.contains(key); }
+  /// Call it before the connection row `key` is locked. Unless the row has one of the ownerships of
+  /// these calls, it is neither locked nor recalled, so a former owner cannot delay the next one.
+  void require_ownership(const std::string& key, const Ownership& ownership);
+  /// A row with a required ownership counts as locked only once it has been read.
+  bool is_locked(const std::string& key) const;
+  /// Records that the recall of connection row `key` has failed with `would_block`.
+  void mark_blocked(std::string key) { blocked_keys_.insert(std::move(key)); }
+  const std::set<std::string>& get_blocked_keys() const { return blocked_keys_; }
   /// Returns the keys of the cached stream rows whose checkouts a lock of this cache ends.
   std::vector<std::string> list_recallable_streams() const;
   /// The transaction holds the next index of this log, which therefore needs no recall.
@@ -85,6 +92,8 @@ class RowCache {
   std::optional<UniqueId> own_log_id_;
   /// The locked keys, if it resolves checkouts.
   std::set<std::string> held_keys_;
+  std::map<std::string, std::vector<Ownership>> required_ownerships_;
+  std::set<std::string> blocked_keys_;
   std::map<std::string, CachedRow> rows_;
   std::vector<std::string> locked_keys_;
   std::vector<std::string> requested_keys_;

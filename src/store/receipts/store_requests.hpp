@@ -118,6 +118,9 @@ struct WriteOperation {
 
 struct WriteResult {
   bool is_fenced = false;
+  /// The write has changed nothing, because an open transaction of a consumer's worker has its
+  /// connection. Repeat it later.
+  bool is_blocked = false;
   /// For each of `streams`, the verdicts that stand for its entries and lookups.
   std::vector<std::vector<OutcomeRun>> outcomes;
   /// By about how many bytes the rows of those streams have grown.

@@ -2,6 +2,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
+#include <set>
 
 #include "store/backends/memory_receipts.hpp"
 #include "store/receipts/claims.hpp"
@@ -215,21 +217,25 @@ Status store_claimed_reply(RowCache& cache, const Receipt& receipt, CachedRow& s
   return validate_reply(receipt.reply);
 }
 
-Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
-                                                      std::span<const WriteOperation> operations) {
+/// After the error `would_block`, `blocked_keys` has the row keys of the connections at fault.
+Result<std::vector<WriteResult>> try_writes(ReceiptStore& store,
+                                            std::span<const WriteOperation> operations,
+                                            std::set<std::string>& blocked_keys) {
   std::vector<WriteResult> results;
   const Status status = run_transaction(
       store, TransactionKind::write,
       [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
         std::vector<CachedRow*> rows;
         for (const WriteOperation& operation : operations) {
-          rows.push_back(
-              &cache.request_locked_row(make_row_key(RowKind::connection, operation.key)));
+          std::string key = make_row_key(RowKind::connection, operation.key);
+          cache.require_ownership(key, operation.ownership);
+          rows.push_back(&cache.request_locked_row(std::move(key)));
           for (const StreamWrite& write : operation.streams) {
             rows.push_back(&cache.request_row(make_stream_key(write.stream_id)));
           }
         }
         if (Status loaded = load_written_rows(cache, operations, rows); !loaded) {
+          blocked_keys = cache.get_blocked_keys();
           return loaded;
         }
         std::span remaining_rows(rows);
@@ -241,6 +247,37 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
         return {};
       });
   return status ? Result(std::move(results)) : status.error();
+}
+
+/// If a recall is blocked, it repeats the transaction without the connections of that log.
+Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
+                                                      std::span<const WriteOperation> operations) {
+  std::set<std::string> blocked_keys;
+  Result<std::vector<WriteResult>> written = try_writes(store, operations, blocked_keys);
+  if (blocked_keys.empty()) {
+    return written;
+  }
+  std::vector<WriteResult> results(operations.size(), {.is_blocked = true});
+  std::vector<std::size_t> remaining_indexes(operations.size());
+  std::iota(remaining_indexes.begin(), remaining_indexes.end(), 0);
+  while (!blocked_keys.empty()) {
+    std::erase_if(remaining_indexes, [&](std::size_t index) {
+      return blocked_keys.contains(make_row_key(RowKind::connection, operations[index].key));
+    });
+    if (remaining_indexes.empty()) {
+      return results;
+    }
+    std::vector<WriteOperation> remaining;
+    for (const std::size_t index : remaining_indexes) {
+      remaining.push_back(operations[index]);
+    }
+    blocked_keys.clear();
+    written = try_writes(store, remaining, blocked_keys);
+  }
+  for (std::size_t index = 0; written && index < remaining_indexes.size(); ++index) {
+    results[remaining_indexes[index]] = std::move((*written)[index]);
+  }
+  return written ? Result(std::move(results)) : written.error();
 }
 
 /// Returns nothing unless the write changes only the row of one stream.
