@@ -18,6 +18,7 @@ class ReceiverEndpoint;
 class OutboxScheduler;
 class SenderConnection;
 struct SenderContext;
+struct StoredConnection;
 struct UrgentLane;
 class UrgentLanes;
 
@@ -47,8 +48,7 @@ class SenderCore {
 
   /// Returns the connection's index.
   Result<std::uint32_t> add_connection(Instant now, const ConnectionConfig& config);
-  /// Adds a connection for each lane or member, and for each removed member that the outbox has
-  /// messages or outcomes for. The other removed members get report-only connections. After an
+  /// Adds a connection for each lane or member, and the others that `plan_group` selects. After an
   /// error it has added none.
   Result<GroupLayout> add_group(Instant now, const GroupConfig& config);
   ConnectionGroup& get_group(std::uint32_t group_index) const { return *groups_.at(group_index); }
@@ -121,29 +121,27 @@ class SenderCore {
   void close(Instant now, TransmitQueue& output);
 
  private:
-  /// A former member of a group that the application has connected directly. Its group record keeps
-  /// the keys in order until the messages below `end_sequence` have outcomes.
-  struct LeavingConnection {
-    SenderConnection* connection;
-    std::uint64_t end_sequence = 0;
-  };
-
-  void remove_drained_group_records(Instant now);
+  /// Leaves out the diagnostic connections that own nothing in the outbox.
+  std::map<std::string, StoredConnection> list_stored_connections() const;
   Status check_new_connection(const std::string& name, std::uint64_t send_buffer) const;
   Status check_new_group(const GroupConfig& config) const;
   SenderConnection& open_connection(Instant now, const ConnectionConfig& config);
+  /// Also takes the connection out of its group.
+  SenderConnection& open_direct_connection(Instant now, const ConnectionConfig& config);
   std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
                                                     const ConnectionConfig& config,
                                                     RecoveredConnection recovered);
   void open_report_only_connection(Instant now, ConnectionGroup& group, const std::string& name,
                                    RecoveredConnection recovered);
-  /// Frees `name` for the application. Returns the last attach number that it has used, or 0.
-  std::uint64_t close_report_only_connection(Instant now, const std::string& name);
+  /// Frees `name` for the application. Returns the connection that had it, or null.
+  SenderConnection* close_report_only_connection(Instant now, const std::string& name);
   /// Opens the connections that the receipt store has for `group`, and that the outbox lacks.
   /// Returns whether there was one.
   bool open_stored_connections(Instant now, ConnectionGroup& group);
   /// Requires that `UrgentLanes::check_opening` succeeds.
   void open_urgent_lane(Instant now, UrgentLane& lane, bool is_in_store);
+  /// Returns whether the outbox or a report-only connection has `name`.
+  bool has_stored_name(const std::string& name) const;
   /// Opens `lane` unless it is open or cannot be.
   void open_stored_urgent_lane(Instant now, UrgentLane& lane);
   /// Calls `visit` with each connection, also with the report-only ones.
@@ -170,7 +168,6 @@ class SenderCore {
   std::unique_ptr<EndpointTable> endpoints_;
   std::vector<std::unique_ptr<ConnectionGroup>> groups_;
   std::unique_ptr<UrgentLanes> urgent_lanes_;
-  std::vector<LeavingConnection> leaving_connections_;
   std::unique_ptr<OutboxScheduler> outbox_;
   std::unique_ptr<GatewayReporter> reporter_;
   std::size_t next_endpoint_index_ = 0;

@@ -1,6 +1,7 @@
 #include "sender/connection/connection_group.hpp"
 
 #include "crypto/peer_name.hpp"
+#include "sender/connection/connection_owner.hpp"
 #include "wire/priority.hpp"
 
 namespace pullwire {
@@ -56,44 +57,57 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   if (const std::optional<UniqueId>& store_id = connection.get_ledger().get_store_id()) {
     store_.add_recovered_id(*store_id, connection.is_report_only());
   }
-  const SendProgress progress = connection.get_ledger().get_progress();
-  GroupRecord record = decode_group_record(connection.get_history().get_group_record());
-  if (record.group_name != config_.name) {
-    record = {config_.name};
-  }
-  close_routes(record, progress.next_sequence, progress.completed_sequence);
-  std::erase_if(record.routes, [&](const GroupRecord::Route& route) {
-    return std::ranges::is_permutation(route.members, members_);
-  });
-  for (const auto& [former_members, end_sequence] : record.routes) {
-    former_routes_.push_back({&connection.get_ledger(), *end_sequence,
-                              hash_name(connection.get_name()), former_members});
-  }
-  if (!lanes_ && connections_.size() < members_.size()) {
-    record.routes.push_back({members_});
-  }
-  record.lane_count = config_.lane_count;
-  connection.get_history().join_group(now, config_.name, encode_group_record(record));
-  if (connection.get_name() == make_urgent_lane_name(config_.name)) {
-    // The urgent lanes of members that were plain connections have the earlier messages.
-    for (SenderConnection* other : connections_) {
-      if (other->get_ledger().get_priority() == Priority::high && !other->is_report_only()) {
-        connection.add_predecessor(other->get_ledger());
-      }
+  AttachHistory& history = connection.get_history();
+  GroupRecord record = decode_group_record(history.get_group_record());
+  if (record.find_former_group(config_.name) != nullptr &&
+      !is_claimed_by_group(config_, connection.get_name())) {
+    // The group only drains it, so the later owner's tags do not become the group's.
+    add_departed_connection(connection);
+  } else {
+    record = transfer_connection(connection, config_.name);
+    record.lane_count = config_.lane_count;
+    if (connection.get_name() == make_urgent_lane_name(config_.name)) {
+      record.routes.clear();
+      connection.set_predecessors(urgent_predecessors_);
+    }
+    std::erase_if(record.routes, [&](const KeyRoute& route) {
+      return std::ranges::is_permutation(route.members, members_);
+    });
+    add_former_routes(connection, record.routes);
+    if (!lanes_ && connections_.size() < members_.size()) {
+      record.routes.push_back({members_});
     }
   }
+  history.join_group(now, config_.name, encode_group_record(record));
   connections_.push_back(&connection);
   if (lanes_) {
     lanes_->add_connection(now, connection);
   }
 }
 
-void ConnectionGroup::remove_connection(const SenderConnection& connection) {
-  std::erase(connections_, &connection);
-  tag_ceiling_group_.remove_connection(connection);
+void ConnectionGroup::add_departed_connection(SenderConnection& connection) {
+  const GroupRecord record = decode_group_record(connection.get_history().get_group_record());
+  add_former_routes(connection, record.find_former_group(config_.name)->routes);
+}
+
+void ConnectionGroup::add_former_routes(SenderConnection& connection,
+                                        const std::vector<KeyRoute>& routes) {
+  const MessageLedger& ledger = connection.get_ledger();
+  for (const auto& [members, end_sequence] : routes) {
+    if (ledger.get_priority() == Priority::high) {
+      urgent_predecessors_.push_back({&ledger, *end_sequence});
+    } else {
+      former_routes_.push_back({&ledger, *end_sequence, hash_name(connection.get_name()), members});
+    }
+  }
+}
+
+bool ConnectionGroup::remove_connection(SenderConnection& connection) {
   if (lanes_) {
     lanes_->remove_connection(connection);
   }
+  std::erase(connections_, &connection);
+  return tag_ceiling_group_.remove_connection(connection);
 }
 
 std::vector<std::string> ConnectionGroup::take_stored_names() {

@@ -29,7 +29,10 @@ class ConnectionGroup {
 
   /// Takes a new connection that takes no keys.
   void add_connection(Instant now, SenderConnection& connection);
-  void remove_connection(const SenderConnection& connection);
+  /// Takes one of `GroupPlan::departed_connections`. Call it before the urgent lane is added.
+  void add_departed_connection(SenderConnection& connection);
+  /// Returns whether the group had `connection`.
+  bool remove_connection(SenderConnection& connection);
   /// Returns, once, the names that the receipt store has for this group's connections.
   std::vector<std::string> take_stored_names();
 
@@ -63,6 +66,8 @@ class ConnectionGroup {
     std::set<std::size_t> blocked_members;
   };
 
+  /// Makes new messages wait for those that `routes` have led to `connection`.
+  void add_former_routes(SenderConnection& connection, const std::vector<KeyRoute>& routes);
   void remove_finished_routes();
   Instant check_waits(Instant now, bool is_full_poll);
 
@@ -75,6 +80,8 @@ class ConnectionGroup {
   TagCeilingGroup tag_ceiling_group_;
   std::optional<LaneSet> lanes_;
   std::vector<FormerRoute> former_routes_;
+  /// The high messages that precede those of the urgent lane.
+  std::vector<SenderConnection::Predecessor> urgent_predecessors_;
   std::size_t next_member_index_ = 0;
   Instant wait_check_time_;
   /// Whether the latest check has found a slow member.

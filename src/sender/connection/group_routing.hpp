@@ -27,26 +27,42 @@ std::size_t choose_member(const Membership& members, std::uint64_t sender_hash, 
 std::vector<std::size_t> rank_standbys(const Membership& members, std::uint64_t sender_hash,
                                        std::uint64_t primary_hash);
 
-/// What a connection of a group keeps in the outbox.
-struct GroupRecord {
-  struct Route {
-    Membership members;
-    /// No message at or above this was routed under `members`. Not set for the latest start's.
-    std::optional<std::uint64_t> end_sequence;
-  };
+struct KeyRoute {
+  Membership members;
+  /// No message at or above this was routed under `members`. Not set for the latest start's.
+  std::optional<std::uint64_t> end_sequence;
+};
 
+/// What a group still needs of a connection that has another owner now.
+struct FormerGroup {
+  /// Returns one past the last of the group's messages that may be pending.
+  std::uint64_t get_end_sequence() const;
+
+  std::string group_name;
+  std::vector<KeyRoute> routes;
+  /// Of the connection when it left.
+  std::optional<std::uint64_t> last_stored_tag;
+};
+
+/// What a connection keeps in the outbox about its owners.
+struct GroupRecord {
+  const FormerGroup* find_former_group(std::string_view name) const;
+
+  /// Empty for a direct connection.
   std::string group_name;
   /// Each membership under which a message that may be pending was routed. Lanes have none,
   /// since no key ever leaves its lane.
-  std::vector<Route> routes;
+  std::vector<KeyRoute> routes;
   std::uint32_t lane_count = 0;
+  std::vector<FormerGroup> former_groups;
 };
 
 /// Ends the latest start's route at `next_sequence`, and removes the routes whose messages are all
 /// below `completed_sequence`.
-void close_routes(GroupRecord& record, std::uint64_t next_sequence,
+void close_routes(std::vector<KeyRoute>& routes, std::uint64_t next_sequence,
                   std::uint64_t completed_sequence);
 
+/// The result is empty for a connection that has never been in a group.
 std::vector<std::byte> encode_group_record(const GroupRecord& record);
 /// An empty input gives an empty name.
 GroupRecord decode_group_record(std::span<const std::byte> bytes);

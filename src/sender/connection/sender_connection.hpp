@@ -21,8 +21,23 @@ struct Ranking {
   std::size_t active_count = 0;
 };
 
+/// What a connection does while another running copy of the outbox has a connection of its group.
+enum class ContestRole : std::uint8_t {
+  none,
+  /// It attaches, and transmits no data.
+  paused,
+  /// It leaves its receiver to that copy, and starts no attach.
+  yielding,
+};
+
 class SenderConnection {
  public:
+  /// The messages of another connection below `end_sequence`.
+  struct Predecessor {
+    const MessageLedger* ledger = nullptr;
+    std::uint64_t end_sequence = 0;
+  };
+
   /// `endpoints` are those of `config.receivers`, and outlive the connection.
   SenderConnection(Instant now, SenderContext& context, std::uint32_t index,
                    const ConnectionConfig& config, RecoveredConnection recovered,
@@ -54,9 +69,15 @@ class SenderConnection {
   bool is_removed() const { return is_removed_; }
   /// While it is held, it attaches but does not begin to transmit.
   void set_held(bool is_held) { is_held_ = is_held; }
-  /// It also does not begin to transmit while `predecessor`, which takes no further messages, has
-  /// pending ones.
-  void add_predecessor(const MessageLedger& predecessor) { predecessors_.push_back(&predecessor); }
+  /// It also does not begin to transmit until `predecessors` have outcomes.
+  void set_predecessors(std::vector<Predecessor> predecessors) {
+    predecessors_ = std::move(predecessors);
+  }
+  /// Returns whether a receiver has refused it for another copy of the outbox, and it has neither
+  /// had a reply nor yielded since.
+  bool is_superseded() const { return is_superseded_; }
+  /// Returns whether that is a change, which `update_state` must follow.
+  bool set_contest_role(ContestRole role);
   /// Returns whether it is attached, and has compared the reply with its messages.
   bool has_verified_attachment() const {
     return find_attachment() != nullptr && attachment_->revert_detector != nullptr;
@@ -109,8 +130,7 @@ class SenderConnection {
   /// The sum of the sizes of the messages that this start has accepted.
   std::uint64_t get_offered_size() const { return offered_size_; }
   void add_offered_size(std::uint64_t size) { offered_size_ += size; }
-  /// For an urgent lane outside a group. Until it has had a store, a standby must have that of
-  /// `base`.
+  /// For an urgent lane outside a group. From then on it uses only the receipt store of `base`.
   void set_base_ledger(const MessageLedger& base) { base_ledger_ = &base; }
 
   /// Like `AttachHistory::acknowledge_reports`, and tells the receiver of an acknowledged loss.
@@ -162,8 +182,13 @@ class SenderConnection {
   void report_event(EventKind kind, std::size_t index, std::optional<Error> error = {});
   /// Reports why the primary does not take the connection back, unless that is known.
   void report_refused_return(const Error& error);
-  /// Returns whether the attachment's reply has the group's store, and otherwise detaches.
-  bool verify_group_store(Instant now);
+  /// Returns whether the attachment's reply has the store of its group or its base connection, and
+  /// otherwise detaches.
+  bool verify_store(Instant now);
+  /// Returns whether it may start an attach.
+  bool may_attach() const;
+  /// Pauses or resumes the data of a connection that is transmitting.
+  void update_mode();
   void handle_reply(Instant now);
   /// Passes the latest list that the attachment has received to `list_observer_`.
   void forward_member_list(Instant now);
@@ -216,7 +241,9 @@ class SenderConnection {
   bool is_report_only_;
   bool is_held_ = false;
   bool is_suspended_ = false;
-  std::vector<const MessageLedger*> predecessors_;
+  bool is_superseded_ = false;
+  ContestRole contest_role_ = ContestRole::none;
+  std::vector<Predecessor> predecessors_;
   /// Null outside a group.
   GroupStore* group_store_ = nullptr;
   /// Null unless the connection fetches its group's member list.

@@ -3,8 +3,11 @@
 namespace pullwire {
 
 void TagCeilingGroup::add_connection(SenderConnection& connection) {
-  connection.set_held(is_holding_ && connection.get_history().flags_resubmissions());
   connections_.push_back(&connection);
+  // An urgent lane may be free although another copy of the outbox has all other connections.
+  connection.set_held(is_holding_ && (flags_resubmissions() ||
+                                      connection.get_ledger().get_priority() == Priority::high));
+  update_contest_roles();
 }
 
 void TagCeilingGroup::add_possible_connection(SenderConnection& connection) {
@@ -14,40 +17,68 @@ void TagCeilingGroup::add_possible_connection(SenderConnection& connection) {
   }
 }
 
-void TagCeilingGroup::remove_connection(const SenderConnection& connection) {
-  if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) != 0) {
-    reply_count_ = 0;
-  }
+bool TagCeilingGroup::remove_connection(SenderConnection& connection) {
+  update_ceiling();
   revert_guard_.remove_connection(connection);
+  if (std::erase(connections_, &connection) + std::erase(possible_connections_, &connection) == 0) {
+    return false;
+  }
+  reply_count_ = 0;
+  return true;
 }
 
-std::optional<std::uint64_t> TagCeilingGroup::find_ceiling() const {
-  std::optional<std::uint64_t> ceiling = missing_tag_;
+void TagCeilingGroup::update_ceiling() {
   for (SenderConnection* connection : possible_connections_) {
-    ceiling = std::max(ceiling, connection->get_history().get_missing_tag());
+    ceiling_ = std::max(ceiling_, connection->get_history().get_missing_tag());
   }
   for (SenderConnection* connection : connections_) {
-    ceiling = std::max(ceiling, connection->get_history().get_tag_ceiling());
+    ceiling_ = std::max(ceiling_, connection->get_history().get_tag_ceiling());
   }
-  return ceiling;
 }
 
 Instant TagCeilingGroup::update_state(Instant now, bool is_full_poll) {
-  const bool flags_resubmissions = connections_.front()->get_history().flags_resubmissions();
-  const Instant deadline =
-      flags_resubmissions && !has_all_replies() ? check_first_replies(now) : kNever;
-  // Until then `check_first_replies` shares the ceiling, and may have flagged all tags.
-  if (is_full_poll && has_all_replies()) {
+  // Each reply and each refusal causes a full poll.
+  Instant deadline = is_full_poll && update_contest_roles() ? now : kNever;
+  if (!has_all_replies()) {
+    deadline = std::min(deadline, check_first_replies(now));
+  }
+  if (is_full_poll && flags_resubmissions() && !is_holding_ && !flags_all_tags_) {
     share_ceiling(now);
     revert_guard_.start_verification(now, connections_);
   }
   return std::min(deadline, revert_guard_.update_state(now, connections_, is_full_poll));
 }
 
+bool TagCeilingGroup::update_contest_roles() {
+  // Both copies have this order, whatever the order of their members.
+  const auto get_rank = [](SenderConnection* connection) {
+    return std::tuple(connection->is_report_only(), connection->get_ledger().get_priority(),
+                      std::string_view(connection->get_name()));
+  };
+  SenderConnection* first_refused = nullptr;
+  for (SenderConnection* connection : connections_) {
+    if (connection->is_superseded() && !connection->is_report_only() &&
+        (first_refused == nullptr || get_rank(connection) < get_rank(first_refused))) {
+      first_refused = connection;
+    }
+  }
+  bool has_changed = false;
+  for (SenderConnection* connection : connections_) {
+    has_changed |= connection->set_contest_role(first_refused == nullptr ? ContestRole::none
+                                                : get_rank(first_refused) < get_rank(connection)
+                                                    ? ContestRole::yielding
+                                                    : ContestRole::paused);
+  }
+  return has_changed;
+}
+
 Instant TagCeilingGroup::check_first_replies(Instant now) {
   std::size_t reply_count = 0;
   for (SenderConnection* connection : possible_connections_) {
-    reply_count += connection->get_history().has_attached() ? 1 : 0;
+    // The store never learns the group of a report-only connection, and lists it at every start.
+    const AttachHistory& history = connection->get_history();
+    reply_count +=
+        (connection->is_report_only() ? history.has_attached() : history.has_reply()) ? 1 : 0;
   }
   for (SenderConnection* connection : connections_) {
     reply_count += connection->get_history().has_reply() ? 1 : 0;
@@ -61,11 +92,14 @@ Instant TagCeilingGroup::check_first_replies(Instant now) {
     return is_holding_ ? hold_deadline_ : kNever;
   }
   is_holding_ = false;
-  const std::optional<std::uint64_t> ceiling = find_ceiling();
+  flags_all_tags_ = !is_complete;
+  update_ceiling();
   for (SenderConnection* connection : connections_) {
-    connection->get_history().raise_tag_ceiling(now, ceiling);
-    if (!is_complete && connection->get_history().has_reply()) {
-      connection->get_ledger().flag_tags_through(UINT64_MAX);
+    if (flags_resubmissions()) {
+      connection->get_history().raise_tag_ceiling(now, ceiling_);
+      if (flags_all_tags_ && connection->get_history().has_reply()) {
+        connection->get_ledger().flag_tags_through(UINT64_MAX);
+      }
     }
     connection->set_held(false);
   }
@@ -73,10 +107,10 @@ Instant TagCeilingGroup::check_first_replies(Instant now) {
 }
 
 void TagCeilingGroup::share_ceiling(Instant now) {
-  const std::optional<std::uint64_t> ceiling = find_ceiling();
+  update_ceiling();
   for (SenderConnection* connection : connections_) {
-    if (connection->get_history().get_tag_ceiling() < ceiling) {
-      connection->get_history().raise_tag_ceiling(now, ceiling);
+    if (connection->get_history().get_tag_ceiling() < ceiling_) {
+      connection->get_history().raise_tag_ceiling(now, ceiling_);
     }
   }
 }

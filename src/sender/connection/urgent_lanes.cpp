@@ -48,9 +48,7 @@ void UrgentLanes::open_lane(Instant now, UrgentLane& lane, SenderConnection& con
   TagCeilingGroup& tags = lane.tag_ceiling_group.emplace(context_);
   // The store compares a tag only with those of its own class.
   for (SenderConnection* member : {lane.base, &connection}) {
-    if (const auto tag = member->get_ledger().get_recovered_state().last_stored_tag; tag > 0U) {
-      tags.add_missing_tag(tag);
-    }
+    tags.raise_ceiling(member->get_ledger().get_recovered_state().last_stored_tag);
   }
   tags.add_connection(*lane.base);
   if (!is_in_store && lane.base->get_history().has_reply()) {

@@ -30,6 +30,7 @@ enum class StateType : std::uint64_t {
   move = 31,
   former_store_end = 32,
   missing_tag = 33,
+  withheld_tags = 40,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
@@ -183,6 +184,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::unnamed_report:
         state.has_unnamed_report = true;
         break;
+      case StateType::withheld_tags:
+        state.has_withheld_tags = true;
+        break;
       case StateType::ambiguous_sequences:
         state.ambiguous_sequences = read_interval_set(value);
         break;
@@ -239,6 +243,7 @@ std::vector<std::byte> AttachHistory::encode_state() const {
   }
   writer.add_parameter(StateType::verdicts, encode_verdict_summary(state_.verdicts));
   writer.add_flag(StateType::unnamed_report, state_.has_unnamed_report);
+  writer.add_flag(StateType::withheld_tags, state_.has_withheld_tags);
   if (!state_.ambiguous_sequences.empty()) {
     writer.add_parameter(StateType::ambiguous_sequences, state_.ambiguous_sequences);
   }
@@ -539,7 +544,8 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
   std::optional<std::uint64_t> ceiling = std::max(reply.unlisted_tag, reply.max_handed_tag);
   AttachReply news{.unlisted_tag = request_.is_first_attach ? reply.unlisted_tag : std::nullopt};
   for (StreamPosition& position : reply.positions) {
-    position.has_same_outbox_name |= is_new_outbox;
+    position.has_same_outbox_name |=
+        is_new_outbox && request_.outbox_name.starts_with(kUnnamedOutboxPrefix);
     ceiling = std::max(ceiling, position.max_tag);
     if (!is_reported(position)) {
       news.positions.push_back(position);
@@ -548,7 +554,7 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
   const bool is_behind = is_outbox_behind(request_.streams, news, state_.own_streams);
   if (is_behind) {
     record_outbox_behind(reply);
-    if (is_group_assumed_ && ceiling > 0U) {
+    if (ceiling > 0U) {
       state_.missing_tag = std::max(state_.missing_tag, ceiling);
     }
   } else {
@@ -558,7 +564,7 @@ void AttachHistory::compare_positions(Instant now, AttachReply reply) {
   // and reaches the other connections of a group. An application that uses no tags has 0 in all.
   const bool lacks_tags = ceiling > ledger_.get_recovered_state().last_stored_tag;
   if (flags_resubmissions() && ceiling > 0U &&
-      (is_behind || (request_.is_first_attach && (lacks_tags || !state_.group_record.empty())))) {
+      (is_behind || (request_.is_first_attach && (lacks_tags || !group_name_.empty())))) {
     raise_tag_ceiling(now, ceiling);
   }
 }
@@ -567,6 +573,8 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   RollbackReport report;
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
     report = *state_.outbox_behind;
+  } else {
+    state_.has_withheld_tags = false;
   }
   for (const StreamPosition& position : reply.positions) {
     const StreamId& id = position.tags.stream_id;
@@ -575,6 +583,8 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
     if (std::erase_if(report.settled_tags, has_id) != 0 || position.has_same_outbox_name) {
       report.settled_tags.push_back(position.tags);
       state_.further_tags[id] = position.further_tags;
+    } else if (!request_.outbox_name.starts_with(kUnnamedOutboxPrefix)) {
+      state_.has_withheld_tags = true;
     }
     if (position.settled_end > request_.get_listed_end(id)) {
       std::erase_if(state_.reported_ends, [&](const auto& end) { return end.stream_id == id; });
@@ -602,6 +612,11 @@ void AttachHistory::report_outbox_behind() {
   Event event{.kind = EventKind::outbox_behind,
               .peer_name = connection_name_,
               .settled_tags = state_.outbox_behind->settled_tags};
+  if (state_.has_withheld_tags) {
+    event.error = {ErrorCode::limit_exceeded,
+                   "settled_tags omits the messages of an unnamed outbox, which is either this "
+                   "outbox before it had a name or that of another program"};
+  }
   for (SettledTags& tags : event.settled_tags) {
     const auto further = state_.further_tags.find(tags.stream_id);
     if (further != state_.further_tags.end() &&

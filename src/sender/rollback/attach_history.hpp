@@ -81,18 +81,17 @@ class AttachHistory {
   Duration get_lease_extension() const { return state_.lease_extension; }
   void store_lease_extension(Instant now, Duration extension);
 
-  /// The record is opaque here, and empty for a connection outside a group.
+  /// The record is an encoded GroupRecord.
   const std::vector<std::byte>& get_group_record() const { return state_.group_record; }
   const std::string& get_group_name() const { return group_name_; }
   void join_group(Instant now, std::string group_name, std::vector<std::byte> record);
-  /// After an empty `record`, no later start takes the connection for that of a removed member.
   void store_group_record(Instant now, std::vector<std::byte> record);
   /// See AttachRequest::is_group_assumed.
   void mark_group_assumed() { is_group_assumed_ = true; }
   void confirm_group() { is_group_assumed_ = false; }
   /// Returns whether this start or an earlier one has had a reply.
   bool has_attached() const { return state_.owner_token.has_value(); }
-  /// For a connection with an assumed group, returns the highest tag that the outbox has lacked.
+  /// Returns the highest tag of this connection that the outbox has lacked.
   const std::optional<std::uint64_t>& get_missing_tag() const { return state_.missing_tag; }
   /// Returns that tag for a connection that is not open.
   static std::optional<std::uint64_t> read_missing_tag(std::span<const std::byte> attach_state) {
@@ -131,6 +130,8 @@ class AttachHistory {
     bool is_report_acknowledged = false;
     /// Whether it was raised without an outbox name, and no attach has had a name since.
     bool has_unnamed_report = false;
+    /// Whether it was raised under a name for the streams of an unnamed outbox.
+    bool has_withheld_tags = false;
     /// The highest tag that may have taken effect without the outbox knowing.
     std::optional<std::uint64_t> tag_ceiling;
     /// Unlike `tag_ceiling`, it has no tag of another connection.

@@ -71,6 +71,10 @@ struct AttachRows {
   std::vector<FingerprintChain> fingerprints;
   /// The tags of purged streams of no known connection. Null unless `tags` is missing.
   CachedRow* migrated_tags = nullptr;
+  /// For a name that is new to the connection, what the unnamed outboxes have left: their tag row
+  /// or null, and their latest streams.
+  CachedRow* unnamed_tags = nullptr;
+  std::vector<CachedStream> unnamed_streams;
 };
 
 /// The names under which streams are stored that have not been migrated yet.
@@ -299,6 +303,60 @@ Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
     status = load_former_streams(transaction, *readers[index]);
   }
   return status;
+}
+
+/// Fills `AttachRows::unnamed_tags` and `unnamed_streams`. An outbox that is lost before its first
+/// attach under a name lists none of its unnamed streams. Follows `load_latest_streams`.
+Status load_unnamed_history(ReceiptTransaction& transaction, RowCache& cache,
+                            std::span<const AttachOperation> operations,
+                            std::span<AttachRows> rows) {
+  std::vector<RowRange> ranges;
+  std::vector<std::size_t> indexes;
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    const AttachOperation& operation = operations[index];
+    const auto has_own_receipts = [&](const CachedStream& stream) {
+      const StreamRow* row = stream.find_row();
+      return row != nullptr && row->receipts.settled_end != 0 &&
+             row->outbox_name == operation.key.outbox_name;
+    };
+    if (may_follow_unnamed_outbox(operation,
+                                  rows[index].connection->find_content<ConnectionRow>()) &&
+        std::ranges::none_of(rows[index].listed_streams, has_own_receipts) &&
+        std::ranges::none_of(rows[index].other_streams, has_own_receipts)) {
+      const ConnectionKey key = make_unnamed_key(operation.key);
+      ranges.push_back(make_prefix_range(make_index_prefix(key), kLatestStreamCount));
+      ranges.push_back(make_prefix_range(make_tag_key(key), 1));
+      indexes.push_back(index);
+    }
+  }
+  const auto stored = list_ranges(transaction, ranges);
+  if (!stored) {
+    return stored.error();
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    if (const auto& tag_rows = (*stored)[2 * position + 1];
+        !tag_rows.empty() && lacks_tag_row(rows[indexes[position]])) {
+      rows[indexes[position]].unnamed_tags = &cache.request_locked_row(tag_rows.front().key);
+    }
+  }
+  if (Status status = cache.load_rows(); !status) {
+    return status;
+  }
+  for (std::size_t position = 0; position < indexes.size(); ++position) {
+    AttachRows& reader = rows[indexes[position]];
+    if (reader.unnamed_tags != nullptr) {
+      reader.open_streams->request_stream_rows(operations[indexes[position]], *reader.unnamed_tags);
+    }
+    for (const StoredRow& row : (*stored)[2 * position]) {
+      const StreamId id = get_key_stream_id(row.key);
+      // An outbox that lists an unnamed stream has its past, and was compared without its name.
+      if (reader.former_connections.empty() &&
+          std::ranges::count(reader.listed_streams, id, &CachedStream::id) == 0) {
+        reader.unnamed_streams.push_back({id, &cache.request_row(make_stream_key(id))});
+      }
+    }
+  }
+  return cache.load_rows();
 }
 
 /// Whether the damaged row of a listed stream may have had verdicts that are still needed. A purge
@@ -566,26 +624,28 @@ Status load_group_connections(ReceiptTransaction& transaction,
   std::vector<RowRange> ranges;
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < operations.size(); ++index) {
-    if (std::optional<RowRange> range = make_group_range(operations[index], find_row(index))) {
-      ranges.push_back(std::move(*range));
-    }
-    std::ranges::move(make_urgent_lane_ranges(operations[index]), std::back_inserter(ranges));
+    std::ranges::move(make_group_ranges(operations[index], find_row(index)),
+                      std::back_inserter(ranges));
+    std::ranges::move(make_urgent_lane_ranges(operations[index], find_row(index)),
+                      std::back_inserter(ranges));
     indexes.resize(ranges.size(), index);
   }
   const auto stored = list_ranges(transaction, ranges);
   if (!stored) {
     return stored.error();
   }
+  std::map<std::size_t, std::vector<StoredRow>> listed_rows;
   for (std::size_t position = 0; position < indexes.size(); ++position) {
-    const std::size_t index = indexes[position];
+    std::ranges::copy((*stored)[position], std::back_inserter(listed_rows[indexes[position]]));
+  }
+  for (const auto& [index, listed] : listed_rows) {
     if (operations[index].request.group_name.empty()) {
-      if (!(*stored)[position].empty()) {
+      if (!listed.empty()) {
         rows[index].group.names = {make_urgent_lane_name(operations[index].key.connection_name)};
       }
       continue;
     }
-    rows[index].group =
-        find_group_connections(operations[index], find_row(index), (*stored)[position]);
+    rows[index].group = find_group_connections(operations[index], find_row(index), listed);
     if (rows[index].group.ignores_other_outboxes) {
       rows[index].tags = nullptr;
     }
@@ -707,12 +767,18 @@ std::optional<std::uint64_t> update_tag_row(const AttachRows& rows) {
     const auto* migrated = rows.migrated_tags->find_content<TagRow>();
     rows.tags->change_content<TagRow>() = migrated != nullptr ? *migrated : TagRow();
   }
+  if (const auto* unnamed =
+          rows.unnamed_tags != nullptr ? rows.unnamed_tags->find_content<TagRow>() : nullptr) {
+    for (const TagRange& range : unnamed->list_ranges()) {
+      rows.tags->change_content<TagRow>().add_range(range);
+    }
+  }
   const TagRow& tags = std::get<TagRow>(rows.tags->content);
   // A range from 0 also covers the streams that were evicted, are damaged or were not read.
   const bool has_all_streams =
       is_new && rows.horizon->version == 0 && !has_damaged_unlisted_stream(rows) &&
       rows.other_streams.size() + rows.listed_streams.size() < kTagSeedStreamCount;
-  for (const auto* streams : {&rows.other_streams, &rows.listed_streams}) {
+  for (const auto* streams : {&rows.unnamed_streams, &rows.other_streams, &rows.listed_streams}) {
     for (const CachedStream& stream : *streams) {
       const StreamRow* row = stream.find_row();
       const std::uint64_t max_tag = row != nullptr ? row->receipts.max_tag.value_or(0) : 0;
@@ -833,6 +899,7 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
     return row.outbox_name.empty() || row.outbox_name == key.outbox_name;
   };
   std::vector<CachedStream> streams = rows.other_streams;
+  streams.insert(streams.end(), rows.unnamed_streams.begin(), rows.unnamed_streams.end());
   std::ranges::stable_sort(streams, std::greater(), &CachedStream::get_index);
   streams.resize(std::min(streams.size(), kLatestStreamCount));
   streams.insert(streams.end(), rows.listed_streams.begin(), rows.listed_streams.end());
@@ -902,9 +969,19 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   const bool is_returning =
       !request.is_first_attach && stored != nullptr && stored->instance_id != request.instance_id;
   if (rows.tags != nullptr) {
-    result.fenced_key = rows.open_streams->close_stream(operation, *rows.tags);
+    // With `unnamed_tags`, `tags` has no row yet.
+    result.fenced_key = rows.open_streams->close_stream(
+        operation, rows.unnamed_tags != nullptr ? *rows.unnamed_tags : *rows.tags);
   }
   auto& row = rows.connection->change_content<ConnectionRow>();
+  for (const FormerConnection& former : rows.former_connections) {
+    if (const auto* former_row = former.connection->find_content<ConnectionRow>();
+        former_row != nullptr && stored == nullptr) {
+      row.group_name = former_row->group_name;
+      row.former_groups = former_row->former_groups;
+    }
+  }
+  const std::string previous_group_name = row.group_name.value_or("");
   row.has_reported_behind = has_reported_behind(request, stored);
   if (stored == nullptr) {
     row.creation_index = rows.group.creation_index;
@@ -929,6 +1006,11 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.max_handed_tag = update_tag_row(rows);
     rows.open_streams->open_stream(operation, *rows.tags);
     result.tags = std::get<TagRow>(rows.tags->content);
+    if (result.max_handed_tag && !previous_group_name.empty() &&
+        previous_group_name != request.group_name) {
+      record_former_group(previous_group_name, *result.max_handed_tag, row);
+    }
+    result.max_handed_tag = std::max(result.max_handed_tag, rows.group.max_former_tag);
   }
   result.group_connections = rows.group.names;
   if (rows.urgent_lane != nullptr && rows.urgent_lane->version != 0) {
@@ -989,6 +1071,7 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
         loaded = loaded ? load_group_connections(transaction, operations, rows) : loaded;
         loaded = loaded ? open_streams.load_rows(transaction, operations) : loaded;
         loaded = loaded ? load_latest_streams(transaction, cache, operations, rows) : loaded;
+        loaded = loaded ? load_unnamed_history(transaction, cache, operations, rows) : loaded;
         const Result<std::uint64_t> lineage = loaded ? transaction.read_lineage() : loaded.error();
         if (!lineage) {
           return lineage.error();

@@ -8,12 +8,16 @@
 namespace pullwire {
 namespace {
 
-/// A connection that may belong to the group.
+constexpr std::size_t kMaxFormerGroupCount = 16;
+
+/// A connection that may belong to the group, or has left it.
 struct GroupRow {
   ConnectionKey key;
   /// False for a row of release 0.2.0, and for one that only a report-only connection has attached.
   bool is_member = false;
   std::uint64_t creation_index = 0;
+  bool has_left = false;
+  std::optional<std::uint64_t> max_former_tag;
 };
 
 std::vector<GroupRow> decode_group_rows(const AttachOperation& operation,
@@ -29,8 +33,15 @@ std::vector<GroupRow> decode_group_rows(const AttachOperation& operation,
       continue;
     }
     ConnectionKey key = decode_connection_key(stored.key);
-    if (row->group_name.value_or(group_name) == group_name || key.connection_name == lane_name) {
-      group_rows.push_back({std::move(key), row->group_name == group_name, row->creation_index});
+    const auto former =
+        std::ranges::find(row->former_groups, group_name, &FormerGroupTag::group_name);
+    const auto max_former_tag =
+        former != row->former_groups.end() ? std::optional(former->max_tag) : std::nullopt;
+    const bool has_left =
+        row->group_name.value_or(group_name) != group_name && key.connection_name != lane_name;
+    if (!has_left || max_former_tag) {
+      group_rows.push_back({std::move(key), row->group_name == group_name, row->creation_index,
+                            has_left, max_former_tag});
     }
   }
   return group_rows;
@@ -59,18 +70,36 @@ std::set<std::string> list_related_outboxes(const AttachOperation& operation,
 
 }  // namespace
 
-std::optional<RowRange> make_group_range(const AttachOperation& operation,
-                                         const ConnectionRow* stored) {
+bool may_follow_unnamed_outbox(const AttachOperation& operation, const ConnectionRow* stored) {
+  // An outbox syncs a reply's token together with its report.
+  return !operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
+         operation.request.has_durable_outbox && !operation.request.is_diagnostic &&
+         (stored == nullptr || !operation.request.owner_token);
+}
+
+ConnectionKey make_unnamed_key(ConnectionKey key) {
+  key.outbox_name = kUnnamedOutboxPrefix + to_string(UniqueId());
+  return key;
+}
+
+std::vector<RowRange> make_group_ranges(const AttachOperation& operation,
+                                        const ConnectionRow* stored) {
   const AttachRequest& request = operation.request;
   const bool is_unnamed = operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
   const bool needs_rows =
       request.is_first_attach || (is_unnamed && (stored == nullptr || request.is_group_assumed));
+  std::vector<RowRange> ranges;
   if (!needs_rows || request.is_diagnostic || request.group_name.empty()) {
-    return std::nullopt;
+    return ranges;
   }
-  return make_prefix_range(
-      is_unnamed ? make_unnamed_prefix(operation.key) : make_outbox_prefix(operation.key),
-      INT32_MAX);
+  if (!is_unnamed) {
+    ranges.push_back(make_prefix_range(make_outbox_prefix(operation.key), INT32_MAX));
+  }
+  if (is_unnamed || may_follow_unnamed_outbox(operation, stored)) {
+    ranges.push_back(
+        make_prefix_range(make_unnamed_prefix(make_unnamed_key(operation.key)), INT32_MAX));
+  }
+  return ranges;
 }
 
 GroupConnections find_group_connections(const AttachOperation& operation,
@@ -90,13 +119,16 @@ GroupConnections find_group_connections(const AttachOperation& operation,
     }
   }
   result.ignores_other_outboxes &= operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix);
-  for (const auto& [key, is_member, creation_index] : group_rows) {
+  for (const auto& [key, is_member, creation_index, has_left, max_former_tag] : group_rows) {
     const bool is_related = related_outboxes.contains(key.outbox_name);
     if (is_related && is_member && key.connection_name == operation.key.connection_name) {
       result.ignores_other_outboxes = false;
     }
-    if (request.is_first_attach && (is_related || creation_index < first_own_index) &&
-        result.names.size() < kMaxGroupConnectionCount &&
+    if (!request.is_first_attach || (!is_related && creation_index >= first_own_index)) {
+      continue;
+    }
+    result.max_former_tag = std::max(result.max_former_tag, max_former_tag);
+    if (!has_left && result.names.size() < kMaxGroupConnectionCount &&
         std::ranges::count(result.names, key.connection_name) == 0) {
       result.names.push_back(key.connection_name);
     }
@@ -104,7 +136,8 @@ GroupConnections find_group_connections(const AttachOperation& operation,
   return result;
 }
 
-std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation) {
+std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation,
+                                              const ConnectionRow* stored) {
   const AttachRequest& request = operation.request;
   ConnectionKey key = operation.key;
   if (!request.is_first_attach || request.is_diagnostic || !request.group_name.empty() ||
@@ -112,8 +145,26 @@ std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation) 
     return {};
   }
   key.connection_name = make_urgent_lane_name(key.connection_name);
-  // A purge of its streams leaves its tags.
-  return {make_prefix_range(make_index_prefix(key), 1), make_prefix_range(make_tag_key(key), 1)};
+  std::vector<ConnectionKey> keys{key};
+  if (may_follow_unnamed_outbox(operation, stored)) {
+    keys.push_back(make_unnamed_key(key));
+  }
+  std::vector<RowRange> ranges;
+  for (const ConnectionKey& lane_key : keys) {
+    // A purge of its streams leaves its tags.
+    ranges.push_back(make_prefix_range(make_index_prefix(lane_key), 1));
+    ranges.push_back(make_prefix_range(make_tag_key(lane_key), 1));
+  }
+  return ranges;
+}
+
+void record_former_group(const std::string& group_name, std::uint64_t max_tag, ConnectionRow& row) {
+  std::erase_if(row.former_groups,
+                [&](const FormerGroupTag& group) { return group.group_name == group_name; });
+  if (row.former_groups.size() >= kMaxFormerGroupCount) {
+    row.former_groups.erase(row.former_groups.begin());
+  }
+  row.former_groups.push_back({group_name, max_tag});
 }
 
 std::optional<ConnectionKey> make_urgent_lane_key(const AttachOperation& operation) {

@@ -8,7 +8,8 @@ namespace pullwire {
 
 /// An outbox compares its own connections. An unnamed outbox also compares those of another unnamed
 /// one, which may be its lost past: at every start if the two have a common member, and otherwise
-/// only the connections that the store had before its own, until it has reported them.
+/// only the connections that the store had before its own, until it has reported them. A named
+/// outbox does so while `may_follow_unnamed_outbox` holds.
 struct GroupConnections {
   /// See AttachReply::group_connections.
   std::vector<std::string> names;
@@ -16,19 +17,30 @@ struct GroupConnections {
   std::uint64_t creation_index = 0;
   /// Whether the attach ignores the streams and tags of other outboxes.
   bool ignores_other_outboxes = false;
+  /// The highest tag that the connections which have left the group had until then.
+  std::optional<std::uint64_t> max_former_tag;
 };
 
-/// Returns the rows for `find_group_connections`, or nothing if the attach needs none. `stored` is
-/// the row of its connection, or null.
-std::optional<RowRange> make_group_range(const AttachOperation& operation,
-                                         const ConnectionRow* stored);
+/// Returns whether the connection of a named directory outbox may not have been compared with the
+/// sender's unnamed outboxes yet, one of which may be its lost past. `stored` is its row, or null.
+bool may_follow_unnamed_outbox(const AttachOperation& operation, const ConnectionRow* stored);
+/// Returns `key` with the name of an arbitrary unnamed outbox, for the rows that those share.
+ConnectionKey make_unnamed_key(ConnectionKey key);
+
+/// Returns the rows for `find_group_connections`, or nothing if the attach needs none.
+std::vector<RowRange> make_group_ranges(const AttachOperation& operation,
+                                        const ConnectionRow* stored);
 GroupConnections find_group_connections(const AttachOperation& operation,
                                         const ConnectionRow* stored,
                                         std::span<const StoredRow> rows);
 
 /// For the first attach of a connection outside a group, returns the ranges that have a row if the
 /// store knows its urgent lane. A restored or empty outbox may not.
-std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation);
+std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation,
+                                              const ConnectionRow* stored);
+
+/// Records in `row` that its connection, whose tags reach `max_tag`, has left `group_name`.
+void record_former_group(const std::string& group_name, std::uint64_t max_tag, ConnectionRow& row);
 
 /// For any later attach, returns the key of the urgent lane of its connection or group. A sender
 /// whose memory was reverted may not know that it has opened that lane.

@@ -36,18 +36,26 @@ Status OpenStreams::load_rows(ReceiptTransaction& transaction,
     if (const auto [first, is_first] = first_operations.emplace(&tags, &operation); !is_first) {
       sharing_operations_.insert({first->second, &operation});
     }
-    if (const OpenStream* stream = find_open_stream(tags)) {
-      if (stream->outbox_name != operation.key.outbox_name) {
-        cache_.request_locked_row(
-            make_row_key(RowKind::connection, make_connection_key(operation.key, *stream)));
-      }
-      cache_.request_row(make_stream_key(stream->stream_id));
-    } else if (is_unnamed(operation.key) && may_open_stream(operation)) {
+    if (!request_stream_rows(operation, tags) && is_unnamed(operation.key) &&
+        may_open_stream(operation)) {
       candidates.push_back(&operation);
     }
   }
   const Status status = cache_.load_rows();
   return status ? find_other_owners(transaction, candidates) : status;
+}
+
+bool OpenStreams::request_stream_rows(const AttachOperation& operation, CachedRow& tags) {
+  const OpenStream* stream = find_open_stream(tags);
+  if (stream == nullptr) {
+    return false;
+  }
+  if (stream->outbox_name != operation.key.outbox_name) {
+    cache_.request_locked_row(
+        make_row_key(RowKind::connection, make_connection_key(operation.key, *stream)));
+  }
+  cache_.request_row(make_stream_key(stream->stream_id));
+  return true;
 }
 
 Status OpenStreams::find_other_owners(ReceiptTransaction& transaction,

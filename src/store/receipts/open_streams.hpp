@@ -18,6 +18,8 @@ class OpenStreams {
   /// Call it once the connection rows and tag rows of `operations` are locked and loaded, and
   /// before any row of an unlisted stream is requested.
   Status load_rows(ReceiptTransaction& transaction, std::span<const AttachOperation> operations);
+  /// Requests the rows that `close_stream` needs for `tags`. Returns whether it has an open stream.
+  bool request_stream_rows(const AttachOperation& operation, CachedRow& tags);
   /// For an accepted attach with increasing tags, before its connection row changes. Adds the tags
   /// of the open stream to `tags`, unless that stream continues. Returns the connection of another
   /// outbox whose ownership it has ended.

@@ -55,6 +55,9 @@ void visit_fields(auto& visit, Is<UnlistedMessage> auto& message) {
 void visit_fields(auto& visit, Is<RecordedMove> auto& move) {
   visit(move.sequence, move.fingerprint, move.instance_id, move.attach_number);
 }
+void visit_fields(auto& visit, Is<FormerGroupTag> auto& group) {
+  visit(group.group_name, group.max_tag);
+}
 
 void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
   visit(row.ownership.epoch, row.ownership.owner_token, row.ownership.incarnation, row.instance_id,
@@ -62,6 +65,10 @@ void visit_fields(auto& visit, Is<ConnectionRow> auto& row) {
         row.outbox_behind_id, row.unlisted_message);
   visit.visit_trailing(row.group_name, row.checked_out_streams, row.creation_index,
                        row.has_reported_behind);
+  // Release 0.3.0 takes a longer row for damaged, so only a row that needs this field has it.
+  if (std::same_as<decltype(row), ConnectionRow&> || !row.former_groups.empty()) {
+    visit.visit_trailing(row.former_groups);
+  }
 }
 void visit_fields(auto& visit, Is<StoredReply> auto& reply) {
   visit(reply.sequence, reply.bytes);

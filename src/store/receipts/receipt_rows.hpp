@@ -43,6 +43,12 @@ struct UnlistedMessage {
 
 /// Changes only at an attach, a contest, a drain or the checkout of a new stream. Every write locks
 /// it.
+/// A group that a connection has left, and the highest tag that it may have handed over until then.
+struct FormerGroupTag {
+  std::string group_name;
+  std::uint64_t max_tag = 0;
+};
+
 struct ConnectionRow {
   Ownership ownership;
   UniqueId instance_id;
@@ -65,6 +71,8 @@ struct ConnectionRow {
   std::uint64_t creation_index = 0;
   /// Whether the outbox has synced an `outbox_behind` that an attach of this row has caused.
   bool has_reported_behind = false;
+  /// The most recent one is the last.
+  std::vector<FormerGroupTag> former_groups;
 };
 
 struct StoredReply {
