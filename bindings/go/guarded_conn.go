@@ -11,7 +11,7 @@ import (
 	"context"
 	"database/sql"
 	"database/sql/driver"
-	"reflect"
+	"errors"
 	"sync/atomic"
 )
 
@@ -36,6 +36,8 @@ type guardedConn struct {
 	mayEnd atomic.Bool
 	// Set when a call is refused, so that Apply fails even if it ignores the error.
 	hasRefused atomic.Bool
+	// The latest error that the server has reported in this transaction, except that it is aborted.
+	statementError atomic.Pointer[error]
 	// Set by Close, which makes the application's pool close the session.
 	closed *latch
 }
@@ -76,6 +78,16 @@ func (g *guardedConn) refuseCall() error {
 	return transactionEndError{}
 }
 
+// recordError returns err. Apply may call Reject for it instead of returning it.
+func (g *guardedConn) recordError(err error) error {
+	const inFailedTransaction = "25P02"
+	var serverError interface{ SQLState() string }
+	if recorded := err; errors.As(err, &serverError) && serverError.SQLState() != inFailedTransaction {
+		g.statementError.Store(&recorded)
+	}
+	return err
+}
+
 func (g *guardedConn) checkText(ctx context.Context, text string) error {
 	if ctx.Value(libraryCallKey{}) == nil && C.pullwire_postgres_has_transaction_end(borrowBytes([]byte(text))) != 0 {
 		return g.refuseCall()
@@ -87,21 +99,27 @@ func (g *guardedConn) PrepareContext(ctx context.Context, text string) (driver.S
 	if err := g.checkText(ctx, text); err != nil {
 		return nil, err
 	}
-	return g.contextConn.PrepareContext(ctx, text)
+	statement, err := g.contextConn.PrepareContext(ctx, text)
+	if err != nil {
+		return nil, g.recordError(err)
+	}
+	return observeStatement(g, statement), nil
 }
 
 func (g *guardedConn) ExecContext(ctx context.Context, text string, arguments []driver.NamedValue) (driver.Result, error) {
 	if err := g.checkText(ctx, text); err != nil {
 		return nil, err
 	}
-	return g.contextConn.ExecContext(ctx, text, arguments)
+	result, err := g.contextConn.ExecContext(ctx, text, arguments)
+	return result, g.recordError(err)
 }
 
 func (g *guardedConn) QueryContext(ctx context.Context, text string, arguments []driver.NamedValue) (driver.Rows, error) {
 	if err := g.checkText(ctx, text); err != nil {
 		return nil, err
 	}
-	return g.contextConn.QueryContext(ctx, text, arguments)
+	rows, err := g.contextConn.QueryContext(ctx, text, arguments)
+	return rows, g.recordError(err)
 }
 
 func (g *guardedConn) CheckNamedValue(value *driver.NamedValue) error {
@@ -113,6 +131,10 @@ func (g *guardedConn) CheckNamedValue(value *driver.NamedValue) error {
 
 func (g *guardedConn) BeginTx(ctx context.Context, options driver.TxOptions) (driver.Tx, error) {
 	g.hasRefused.Store(false)
+	g.statementError.Store(nil)
+	if err := clearStatementCache(ctx, g.contextConn); err != nil {
+		return nil, err
+	}
 	tx, err := g.contextConn.BeginTx(ctx, options)
 	return guardedTx{g, tx}, err
 }
@@ -120,18 +142,8 @@ func (g *guardedConn) BeginTx(ctx context.Context, options driver.TxOptions) (dr
 // useUnguarded passes the driver's connection to use. If use ends the transaction through pgx, it
 // closes that connection, which also fails the statements that are already prepared.
 func (g *guardedConn) useUnguarded(use func(driverConn any) error) error {
-	err := use(g.contextConn)
-	// The module imports no driver, so it calls these methods of pgx by their names.
-	value := reflect.ValueOf(g.contextConn)
-	for _, name := range []string{"Conn", "PgConn", "TxStatus"} {
-		method := value.MethodByName(name)
-		if !method.IsValid() || method.Type().NumIn() != 0 || method.Type().NumOut() != 1 {
-			return err
-		}
-		value = method.Call(nil)[0]
-	}
-	const idleStatus = byte('I')
-	if value.Interface() != idleStatus {
+	err := g.recordError(use(g.contextConn))
+	if !isKnownIdle(g.contextConn) {
 		return err
 	}
 	g.contextConn.Close()

@@ -3,7 +3,6 @@ package pullwire
 import (
 	"context"
 	"database/sql"
-	"math/bits"
 	"strconv"
 )
 
@@ -35,8 +34,6 @@ func InsertRows[T any](ctx context.Context, tx *sql.Tx, into string, items []T, 
 		if limit := maxParameterCount / columnCount; rowCount > limit {
 			rowCount = limit
 		}
-		// With powers of two, a driver that caches prepared statements needs few of them.
-		rowCount = 1 << (bits.Len(uint(rowCount)) - 1)
 		valueCount := rowCount * columnCount
 		if _, err := tx.ExecContext(ctx, formatInsert(into, valueCount, columnCount), values[:valueCount]...); err != nil {
 			return err
