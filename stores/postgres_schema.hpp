@@ -4,6 +4,7 @@
 #include <array>
 
 #include "postgres_location.hpp"
+#include "postgres_restore.hpp"
 
 namespace pullwire::postgres {
 
@@ -24,10 +25,11 @@ namespace pullwire::postgres {
 /// tuple however many old ones a snapshot keeps. That index cannot make a key unique, so
 /// pullwire_keys does.
 inline constexpr std::array kCreateTables{
+    kRefuseRunningRestore,
     R"(CREATE TABLE IF NOT EXISTS pullwire_rows (
          key BYTEA NOT NULL, version BIGINT NOT NULL, value BYTEA NOT NULL,
          PRIMARY KEY (key, version)))",
-    "CREATE TABLE IF NOT EXISTS pullwire_keys (key BYTEA PRIMARY KEY)",
+    "CREATE TABLE IF NOT EXISTS pullwire_keys (key BYTEA PRIMARY KEY)", kCompleteNewStore,
     // Compressing the entries of a receipt log would gain nothing.
     "ALTER TABLE pullwire_rows SET (toast_tuple_target = 8160)",
     // Release 0.2.0 refuses these versions when it connects. If it is running, it can neither
@@ -190,36 +192,5 @@ inline constexpr std::array kGuardLegacyTables{
            FOR EACH ROW EXECUTE FUNCTION pullwire_refuse_migrated_sender();
        EXCEPTION WHEN duplicate_object THEN
        END $$)"};
-
-/// pg_restore creates a table's primary key after its rows. The first statement keeps the tables
-/// from being dropped until the transaction ends.
-inline constexpr const char* kVerifySchema = R"(
-  DO $$ DECLARE
-    version BIGINT := (SELECT schema_version FROM pullwire_store);
-    tables OID[] := ARRAY[to_regclass('pullwire_rows'), to_regclass('pullwire_keys')];
-  BEGIN
-    IF version <= 2 THEN
-      RAISE object_not_in_prerequisite_state USING MESSAGE =
-        'the pullwire_* tables are those of an earlier release; '
-        'run `pullwire store upgrade` as their owner';
-    END IF;
-    PERFORM FROM pullwire_rows, pullwire_keys WHERE false;
-    IF version = 3 THEN
-      tables := tables || to_regclass('pullwire_senders')::oid;
-    END IF;
-    IF version IS NULL
-       OR (SELECT count(*) FROM pg_index WHERE indrelid = ANY(tables) AND indisprimary)
-          < cardinality(tables)
-       OR EXISTS (
-            SELECT FROM unnest('{record_location, verify_location, lock_latest_rows, read_rows,
-                                 list_rows, replace_rows, append_entry, append_at_end, read_entries,
-                                 delete_entries, terminate_blockers}'::text[]) AS name
-            WHERE to_regproc('pullwire_' || name) IS NULL)
-       OR version = 3 AND NOT EXISTS (
-            SELECT FROM pg_trigger WHERE tgrelid = tables[3] AND tgname = 'pullwire_migration') THEN
-      RAISE object_not_in_prerequisite_state USING MESSAGE =
-        'the pullwire_* tables lack a row, primary key, function or trigger, as during a restore';
-    END IF;
-  END $$)";
 
 }  // namespace pullwire::postgres

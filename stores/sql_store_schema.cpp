@@ -21,7 +21,7 @@ constexpr const char* kCreateStoreTable = R"(
     schema_version BIGINT NOT NULL,
     store_id BYTEA NOT NULL))";
 constexpr const char* kInsertStore =
-    "INSERT INTO pullwire_store VALUES (1, $1, $2) ON CONFLICT DO NOTHING";
+    "INSERT INTO pullwire_store SELECT 1, $1, $2 WHERE NOT EXISTS (SELECT 1 FROM pullwire_store)";
 constexpr const char* kSelectStore = "SELECT schema_version, store_id FROM pullwire_store";
 
 void append_statements(std::span<const char* const> texts, std::vector<Statement>& statements) {
@@ -73,6 +73,17 @@ Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection) {
   statements.push_back({dialect.verify_schema});
   append_commit(dialect, statements);
   return read_store_row(connection, std::move(statements));
+}
+
+Status create_restore_marker(const Dialect& dialect, Connection& connection) {
+  if (dialect.create_restore_marker == nullptr) {
+    return {};
+  }
+  std::vector<Statement> statements{
+      {dialect.begin_write}, {dialect.verify_schema}, {dialect.create_restore_marker}};
+  append_commit(dialect, statements);
+  const auto rows = connection.run_statements(statements, {});
+  return rows ? Status() : rows.error();
 }
 
 }  // namespace pullwire::sql

@@ -17,4 +17,7 @@ Result<StoreRow> read_store_row(Connection& connection, std::vector<Statement> s
 /// Creates whatever is missing.
 Result<StoreRow> create_tables(const Dialect& dialect, Connection& connection);
 
+/// Runs `Dialect::create_restore_marker` in a store that has passed its verification.
+Status create_restore_marker(const Dialect& dialect, Connection& connection);
+
 }  // namespace pullwire::sql

@@ -41,8 +41,8 @@ PULLWIRE_API Result<Consumer> open_consumer(const StoreOptions& store_options,
 
 /// Makes a copy of a store usable in place of its original, after a restore into another database,
 /// `pg_upgrade` or a cutover by logical replication. Make the original unreachable first: this call
-/// does not disable it. Running receivers then continue by themselves. It changes nothing in a
-/// store that is no copy. Returns the store's id, which stays the same.
+/// does not disable it. Running receivers then continue by themselves. In a store that is no copy,
+/// it only confirms that a restore has ended. Returns the store's id, which stays the same.
 PULLWIRE_API Result<UniqueId> promote_store(const StoreOptions& options);
 
 /// Checks the ownership and writes the receipt of each of `claims` in three round trips, and
