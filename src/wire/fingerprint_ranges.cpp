@@ -1,6 +1,8 @@
 #include "wire/fingerprint_ranges.hpp"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "wire/parameters.hpp"
 #include "wire/protocol_limits.hpp"
@@ -27,35 +29,113 @@ void join_linked_ranges(std::vector<FingerprintRange>& ranges) {
   ranges = std::move(joined);
 }
 
+/// A receiver has a settled message both in its store and in its memory.
+void remove_duplicate_ranges(std::vector<FingerprintRange>& ranges) {
+  std::set<std::tuple<std::uint64_t, std::uint64_t, std::uint32_t>> keys;
+  std::vector<FingerprintRange> unique;
+  for (std::size_t index = 0; index < ranges.size(); ++index) {
+    const auto& [sequences, value, is_linked, is_truncated] = ranges[index];
+    const bool is_continued = index + 1 < ranges.size() && ranges[index + 1].is_linked;
+    if (keys.emplace(sequences.begin, sequences.end, value).second || value == 0 || is_linked ||
+        is_continued) {
+      unique.push_back(ranges[index]);
+    }
+  }
+  ranges = std::move(unique);
+}
+
+/// Removes and returns the `count` lowest of the ranges that `is_removable`, and those with an
+/// equal end. Removes none if fewer are removable.
+std::vector<FingerprintRange> remove_lowest_ranges(std::vector<FingerprintRange>& ranges,
+                                                   std::size_t count, const auto& is_removable) {
+  std::vector<std::uint64_t> ends;
+  for (const FingerprintRange& range : ranges) {
+    if (is_removable(range)) {
+      ends.push_back(range.sequences.end);
+    }
+  }
+  if (ends.size() < count) {
+    return {};
+  }
+  const auto last_removed = ends.begin() + static_cast<std::ptrdiff_t>(count - 1);
+  std::ranges::nth_element(ends, last_removed);
+  std::vector<FingerprintRange> removed;
+  bool is_previous_kept = false;
+  for (FingerprintRange range : std::exchange(ranges, {})) {
+    const bool is_kept = range.sequences.end > *last_removed || !is_removable(range);
+    range.is_linked &= std::exchange(is_previous_kept, is_kept) && is_kept;
+    (is_kept ? ranges : removed).push_back(range);
+  }
+  return removed;
+}
+
 }  // namespace
 
-void limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges, std::size_t max_count) {
+std::uint64_t compute_fingerprint_digest(std::span<const FingerprintRange> ranges) {
+  constexpr std::uint64_t kMultiplier = 0x9E37'79B9'7F4A'7C15;
+  std::uint64_t digest = 0;
+  for (const FingerprintRange& range : ranges) {
+    digest = (digest + range.value) * kMultiplier;
+    digest ^= digest >> 32U;
+  }
+  return digest;
+}
+
+FingerprintDigest limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges,
+                                           std::size_t max_count, const IntervalSet& confirmed) {
   if (ranges.size() > max_count) {
     join_linked_ranges(ranges);
+    remove_duplicate_ranges(ranges);
   }
   if (ranges.size() <= max_count) {
-    return;
+    return {};
   }
-  std::vector<std::uint64_t> ends;
-  ends.reserve(ranges.size());
-  for (const FingerprintRange& range : ranges) {
-    ends.push_back(range.sequences.end);
+  const std::size_t count = ranges.size() - max_count + 1;
+  std::vector<FingerprintRange> removed =
+      remove_lowest_ranges(ranges, count, [&](const FingerprintRange& range) {
+        return range.value != 0 && !confirmed.contains(range.sequences.end - 1);
+      });
+  FingerprintDigest digest{.value = compute_fingerprint_digest(removed)};
+  for (const FingerprintRange& range : removed) {
+    digest.ranges.push_back(range.sequences);
   }
-  const auto last_removed = ends.end() - static_cast<std::ptrdiff_t>(max_count);
-  std::ranges::nth_element(ends, last_removed);
-  std::vector<FingerprintRange> kept{{{*last_removed, *last_removed}, 0, false, true}};
-  bool is_previous_kept = false;
-  for (FingerprintRange range : ranges) {
-    const bool is_kept = range.sequences.end > *last_removed;
-    if (is_kept) {
-      range.is_linked &= is_previous_kept;
-      kept.push_back(range);
-    } else {
-      kept[0].sequences.begin = std::min(kept[0].sequences.begin, range.sequences.begin);
+  if (removed.empty()) {
+    removed = remove_lowest_ranges(ranges, count, [](const auto& /*range*/) { return true; });
+  }
+  SequenceRange bounds = removed.front().sequences;
+  for (const FingerprintRange& range : removed) {
+    bounds = {std::min(bounds.begin, range.sequences.begin),
+              std::max(bounds.end, range.sequences.end)};
+  }
+  ranges.insert(ranges.begin(), {.sequences = bounds, .is_truncated = true});
+  return digest;
+}
+
+std::vector<std::byte> encode_fingerprint_digest(const FingerprintDigest& digest) {
+  ValueWriter writer;
+  writer.write_varint(digest.value);
+  std::uint64_t previous_end = 0;
+  for (const auto& [begin, end] : digest.ranges) {
+    writer.write_varint(begin < previous_end ? 2 * begin + 1 : 2 * (begin - previous_end));
+    writer.write_varint(end - begin - 1);
+    previous_end = end;
+  }
+  return writer.take_bytes();
+}
+
+FingerprintDigest read_fingerprint_digest(ByteReader& reader) {
+  FingerprintDigest digest{.value = reader.read_varint()};
+  for (std::uint64_t end = 0; reader.get_remaining() != 0;) {
+    const std::uint64_t position = reader.read_varint();
+    const std::uint64_t begin = position / 2 + (position % 2 != 0 ? 0 : end);
+    if (begin >= kMaxCounter) {
+      reader.mark_invalid();
+      break;
     }
-    is_previous_kept = is_kept;
+    end = begin + 1 + reader.read_varint(kMaxCounter - 1 - begin);
+    digest.ranges.push_back({begin, end});
   }
-  ranges = std::move(kept);
+  return digest;
 }
 
 std::vector<std::byte> encode_fingerprint_ranges(std::span<const FingerprintRange> ranges) {

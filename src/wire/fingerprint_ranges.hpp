@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/byte_io.hpp"
+#include "base/interval_set.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -23,9 +24,27 @@ struct FingerprintRange {
   bool operator==(const FingerprintRange&) const = default;
 };
 
-/// If there are more than `max_count` ranges, joins the linked ones, and then replaces the lowest
-/// with one that is truncated. `max_count` must be at least 1.
-void limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges, std::size_t max_count);
+/// The ranges that the first, truncated range of a list stands for, with one value for all of their
+/// fingerprints. A sender whose own fingerprints give that value has sent all of these messages.
+struct FingerprintDigest {
+  std::vector<SequenceRange> ranges;
+  std::uint64_t value = 0;
+  bool operator==(const FingerprintDigest&) const = default;
+};
+
+/// Returns the `FingerprintDigest::value` of `ranges`.
+std::uint64_t compute_fingerprint_digest(std::span<const FingerprintRange> ranges);
+
+/// If there are more than `max_count` ranges, joins the linked ones, removes duplicates, and then
+/// replaces the lowest with a first range that is truncated. Returns the digest of those, which is
+/// empty if it would need the fingerprint of a `confirmed` message. `max_count` must be at least 1.
+FingerprintDigest limit_fingerprint_ranges(std::vector<FingerprintRange>& ranges,
+                                           std::size_t max_count,
+                                           const IntervalSet& confirmed = {});
+
+std::vector<std::byte> encode_fingerprint_digest(const FingerprintDigest& digest);
+/// Reads the rest of `reader`.
+FingerprintDigest read_fingerprint_digest(ByteReader& reader);
 
 std::vector<std::byte> encode_fingerprint_ranges(std::span<const FingerprintRange> ranges);
 /// Reads the rest of `reader`.

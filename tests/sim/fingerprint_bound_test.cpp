@@ -10,26 +10,27 @@ class FingerprintBoundTest : public RevertTest {
   static constexpr std::uint64_t kFirstTag = 1000;
 
   /// The application settles runs of `run_length` of `count` messages while the sender hears
-  /// nothing. The receiver then restarts, so only its store has the fingerprints.
-  void settle_with_gaps(std::uint64_t count, std::uint64_t run_length = 1) {
+  /// nothing.
+  void settle_unheard(std::uint64_t count, std::uint64_t run_length = 1) {
     original_.is_holding = true;
     original_.payload_size = 10;
     original_.send_messages(kFirstTag, count);
     while (original_.held.size() < count) {
       run_for(100ms);
     }
-    Fabric& fabric = original_.environment.get_fabric();
-    fabric.set_filter([](const Flow& /*flow*/) { return std::nullopt; });
-    for (auto& delivery : original_.held) {
-      if ((delivery->tag - kFirstTag) % (run_length + 1) != run_length) {
-        delivery->settle(Settlement::needs_receipt, Verdict::consumed);
-        original_.receiver.settle_message(std::move(delivery));
-      }
-    }
-    std::erase(original_.held, nullptr);
+    original_.environment.get_fabric().set_filter(
+        [](const Flow& /*flow*/) { return std::nullopt; });
+    settle_held_messages(original_, [&](std::uint64_t tag) {
+      return (tag - kFirstTag) % (run_length + 1) != run_length;
+    });
     run_for(1s);
+  }
+
+  /// The receiver then restarts, so only its store has the fingerprints.
+  void settle_with_gaps(std::uint64_t count, std::uint64_t run_length = 1) {
+    settle_unheard(count, run_length);
     restart_receiver();
-    fabric.set_filter({});
+    original_.environment.get_fabric().set_filter({});
     original_.is_holding = false;
     run_for(20s);
   }
@@ -51,15 +52,27 @@ TEST_P(FingerprintBoundTest, LongerRunsCountOnceTowardTheBound) {
   }
 }
 
-TEST_P(FingerprintBoundTest, VerdictsBeyondTheBoundOfAReplyAreUnknown) {
+TEST_P(FingerprintBoundTest, DigestProvesTheVerdictsBeyondTheBoundOfAReply) {
   constexpr std::uint64_t kCount = 2 * kMaxFingerprintRangeCount + 100;
   settle_with_gaps(kCount);
-  for (std::uint64_t tag = kFirstTag; tag < kFirstTag + kCount; tag += 2) {
-    ASSERT_EQ(original_.outcomes.at(tag),
-              tag <= kFirstTag + 100 ? Outcome::unknown : Outcome::delivered)
-        << "tag " << tag;
-    ASSERT_EQ(original_.flags[tag].size(), 1U) << "tag " << tag;
+  for (std::uint64_t tag = kFirstTag; tag < kFirstTag + kCount; ++tag) {
+    ASSERT_EQ(original_.outcomes.at(tag), Outcome::delivered) << "tag " << tag;
+    ASSERT_EQ(original_.flags[tag].size(), 1 + tag % 2) << "tag " << tag;
   }
+}
+
+TEST_P(FingerprintBoundTest, DigestOfAnotherHistoryProvesNoVerdict) {
+  constexpr std::uint64_t kCount = 2 * kMaxFingerprintRangeCount + 100;
+  constexpr std::uint64_t kRevertedTag = 100'000;
+  settle_unheard(kCount);
+  restart_receiver();
+  original_.environment.get_fabric().set_filter({});
+  revert_sender();
+  original_.is_holding = false;
+  sending_->payload_size = 10;
+  sending_->send_messages(kRevertedTag, 200);
+  run_for(5s);
+  expect_true_outcomes(kRevertedTag, 200);
 }
 
 INSTANTIATE_TEST_SUITE_P(MemoryOutbox, FingerprintBoundTest, testing::Values(false));

@@ -69,6 +69,8 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
                     .stale_move_index = result.stale_move_index};
   reply.fingerprints = record.get_stream_table().list_fingerprints(request.confirmed,
                                                                    std::move(result.fingerprints));
+  reply.fingerprint_digest =
+      limit_fingerprint_ranges(reply.fingerprints, kMaxFingerprintRangeCount, request.confirmed);
   if (const auto& succession = record.get_attach_state().succession) {
     reply.drained_sequences = succession->drained_sequences;
     reply.exclusive_time = now - succession->exclusive_since.value_or(now);

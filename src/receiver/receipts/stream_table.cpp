@@ -49,7 +49,6 @@ std::vector<FingerprintRange> StreamTable::list_fingerprints(
   for (const StreamRecord* stream : listed_streams_) {
     stream->fingerprints.append_ranges(stream->sequences, confirmed, {}, fingerprints);
   }
-  limit_fingerprint_ranges(fingerprints, kMaxFingerprintRangeCount);
   return fingerprints;
 }
 

@@ -77,7 +77,7 @@ class StreamTable {
   StreamRecord& get_stream(const StreamId& id) { return streams_.at(id); }
   const std::map<StreamId, StreamRecord>& get_streams() const { return streams_; }
   bool has_outstanding_messages() const;
-  /// Returns AttachReply::fingerprints, of which the store has `fingerprints`.
+  /// Returns the store's `fingerprints`, followed by those in memory.
   std::vector<FingerprintRange> list_fingerprints(const IntervalSet& confirmed,
                                                   std::vector<FingerprintRange> fingerprints) const;
 

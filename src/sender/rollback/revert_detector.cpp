@@ -4,6 +4,18 @@
 
 namespace pullwire {
 
+std::vector<FingerprintRange> RevertDetector::expand_fingerprints(const AttachReply& reply) {
+  std::vector<FingerprintRange> ranges;
+  for (const SequenceRange& sequences : reply.fingerprint_digest.ranges) {
+    ranges.push_back({sequences, ledger_.request_fingerprint(sequences.end - 1).value_or(0)});
+  }
+  if (ranges.empty() || compute_fingerprint_digest(ranges) != reply.fingerprint_digest.value) {
+    return reply.fingerprints;
+  }
+  ranges.insert(ranges.end(), reply.fingerprints.begin() + 1, reply.fingerprints.end());
+  return ranges;
+}
+
 std::vector<RevertDetector::Origin> RevertDetector::classify_ranges(
     std::span<const FingerprintRange> ranges, const IntervalSet& confirmed) {
   const std::uint64_t next_sequence = ledger_.get_progress().next_sequence;
@@ -96,6 +108,7 @@ std::optional<std::uint64_t> RevertDetector::plan_move(SequenceRange sequences, 
 }
 
 std::optional<std::uint64_t> RevertDetector::compare_moves(const AttachReply& reply,
+                                                           std::span<const FingerprintRange> ranges,
                                                            std::span<const Origin> origins,
                                                            const IntervalSet& confirmed,
                                                            IntervalSet& abandoned) {
@@ -110,7 +123,7 @@ std::optional<std::uint64_t> RevertDetector::compare_moves(const AttachReply& re
     }
     const bool is_repeatable =
         fingerprint != 0 && ledger_.request_fingerprint(sequence) == fingerprint &&
-        compare_stream(listed, reply.fingerprints, origins, confirmed).own_end <= sequence;
+        compare_stream(listed, ranges, origins, confirmed).own_end <= sequence;
     if (const auto first_sequence = plan_move({sequence, listed.end}, is_repeatable, abandoned)) {
       return first_sequence;
     }
@@ -169,6 +182,9 @@ bool RevertDetector::request_fingerprints(const AttachReply& reply) {
   for (const FingerprintRange& range : reply.fingerprints) {
     has_all &= range.value == 0 || ledger_.request_fingerprint(range.sequences.end - 1).has_value();
   }
+  for (const SequenceRange& sequences : reply.fingerprint_digest.ranges) {
+    has_all &= ledger_.request_fingerprint(sequences.end - 1).has_value();
+  }
   for (const StreamMove& move : reply.moves) {
     has_all &= ledger_.request_fingerprint(move.sequence).has_value();
   }
@@ -183,11 +199,12 @@ RevertDetector::Comparison RevertDetector::compare_fingerprints(Instant now,
   if (reply.stale_move_index) {
     return Comparison::stale_move;
   }
-  const std::vector<FingerprintRange>& ranges = reply.fingerprints;
+  const std::vector<FingerprintRange> ranges = expand_fingerprints(reply);
   const IntervalSet confirmed = ledger_.get_confirmed_sequences();
   const std::vector<Origin> origins = classify_ranges(ranges, confirmed);
   IntervalSet abandoned;
-  std::optional<std::uint64_t> diverged = compare_moves(reply, origins, confirmed, abandoned);
+  std::optional<std::uint64_t> diverged =
+      compare_moves(reply, ranges, origins, confirmed, abandoned);
   diverged = diverged ? diverged : find_diverged_sequence(ranges, origins, confirmed, abandoned);
   add_foreign_neighbors(ranges, origins, confirmed,
                         diverged.value_or(ledger_.get_progress().next_sequence), abandoned);

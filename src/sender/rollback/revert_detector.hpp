@@ -62,6 +62,9 @@ class RevertDetector {
 
   /// Returns whether the ledger has read the fingerprints that `reply` is compared with.
   bool request_fingerprints(const AttachReply& reply);
+  /// Returns `reply.fingerprints`, with the ranges of its digest in place of the first if they are
+  /// all this sender's. Requires that the ledger has read the fingerprints.
+  std::vector<FingerprintRange> expand_fingerprints(const AttachReply& reply);
   /// Requires that the ledger has read the fingerprints.
   std::vector<Origin> classify_ranges(std::span<const FingerprintRange> ranges,
                                       const IntervalSet& confirmed);
@@ -81,6 +84,7 @@ class RevertDetector {
   /// Returns the sequence of the first move of `reply` that this outbox must repeat. Adds to
   /// `abandoned` the messages of the earlier moves that it can neither repeat nor rule out.
   std::optional<std::uint64_t> compare_moves(const AttachReply& reply,
+                                             std::span<const FingerprintRange> ranges,
                                              std::span<const Origin> origins,
                                              const IntervalSet& confirmed, IntervalSet& abandoned);
   /// Returns the first message that needs a new id, if there is one. Adds to `abandoned` the
