@@ -115,11 +115,11 @@ func (c *Connection) SetInputBacklog(backlog InputBacklog) error {
 type RecoveredState struct {
 	// PendingTags are those of the messages without an outcome, in send order.
 	PendingTags []uint64
-	// LastStoredTag is the highest tag that was ever stored with PriorityNormal. Continue the
-	// messages of that priority after it.
+	// LastStoredTag is the tag to continue after, in both priorities. With ArbitraryTags, it is that
+	// of the latest message with PriorityNormal.
 	LastStoredTag    uint64
 	HasLastStoredTag bool
-	// LastHighPriorityTag is the same for the messages with PriorityHigh.
+	// LastHighPriorityTag is the last tag that was stored with PriorityHigh.
 	LastHighPriorityTag    uint64
 	HasLastHighPriorityTag bool
 }

@@ -65,8 +65,8 @@ func (s *Sender) wrapGroup(handle *C.pullwire_group) *Group {
 	}
 }
 
-// LastStoredTag returns the highest tag of PriorityNormal that the outbox had for the group when
-// the sender was opened, or 0 and false. Continue the messages of that priority after it.
+// LastStoredTag returns the [RecoveredState.LastStoredTag] that the outbox had for the whole group
+// when the sender was opened, or 0 and false. Continue after it.
 func (g *Group) LastStoredTag() (tag uint64, exists bool) {
 	return g.lastStoredTag, g.hasLastStoredTag
 }

@@ -136,7 +136,7 @@ func (d *destination) Deliver(ctx context.Context, payload []byte, options SendO
 }
 
 // waitUntilAccepted repeats trySend while it finds no space. Calls get space in the order of their
-// arrival, so that small messages cannot starve a large one.
+// arrival or of their reserved tags, so that small messages cannot starve a large one.
 func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOptions, trySend func() (MessageID, error)) (MessageID, error) {
 	if err := ctx.Err(); err != nil {
 		return MessageID{}, err
@@ -148,11 +148,15 @@ func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOption
 	}
 	d.waiterCount.Add(1)
 	defer d.waiterCount.Add(-1)
-	queue := d.findWaitQueue(options)
-	if err := queue.acquire(ctx); err != nil {
-		return MessageID{}, err
+	if d.reserveTag(options.Tag) {
+		defer d.releaseTag(options.Tag)
+	} else {
+		queue := d.findWaitQueue(options)
+		if err := queue.acquire(ctx); err != nil {
+			return MessageID{}, err
+		}
+		defer queue.release()
 	}
-	defer queue.release()
 	for {
 		writable := d.sender.writable.subscribe()
 		if id, err := trySend(); !errors.Is(err, ErrWouldBlock) {
@@ -166,6 +170,29 @@ func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOption
 			return MessageID{}, ctx.Err()
 		}
 	}
+}
+
+// reserveTag returns whether higher tags now wait for tag. It is false once the sender is closed.
+func (d *destination) reserveTag(tag uint64) (isReserved bool) {
+	_ = d.sender.call(func(*C.pullwire_error) C.pullwire_status {
+		isReserved = bool(C.pullwire_connection_reserve_tag(d.getFirstConnection(), C.uint64_t(tag)))
+		return C.PULLWIRE_OK
+	})
+	return isReserved
+}
+
+func (d *destination) releaseTag(tag uint64) {
+	_ = d.sender.call(func(*C.pullwire_error) C.pullwire_status {
+		C.pullwire_connection_release_tag(d.getFirstConnection(), C.uint64_t(tag))
+		return C.PULLWIRE_OK
+	})
+}
+
+func (d *destination) getFirstConnection() *C.pullwire_connection {
+	if d.group != nil {
+		return C.pullwire_group_get_connection(d.group, 0)
+	}
+	return d.connection
 }
 
 func (d *destination) findWaitQueue(options *SendOptions) semaphore {

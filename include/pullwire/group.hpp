@@ -47,10 +47,9 @@ class PULLWIRE_API Group {
   std::size_t get_member_index(std::uint64_t key) const;
 
   /// Returns the highest `last_stored_tag` that the outbox had for any of the group's present or
-  /// former connections when the sender was opened. With increasing tags, continue the messages
-  /// with Priority::normal after it.
+  /// former connections when the sender was opened. With increasing tags, continue after it.
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
-  /// As `get_last_stored_tag`, for the messages with Priority::high.
+  /// The same for `last_high_priority_tag`.
   std::optional<std::uint64_t> get_last_high_priority_tag() const {
     return last_high_priority_tag_;
   }

@@ -41,8 +41,10 @@ struct SenderOptions {
   /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
   /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
   bool explicit_acknowledgement = false;
-  /// After EventKind::outbox_behind, a message is flagged as a possible repeat if its tag is at
-  /// most the highest that had taken effect. Set it to false if tags are hashes or start again.
+  /// A message is flagged as a possible repeat if another start may have used its tag. A directory
+  /// outbox also accepts the tags of a connection or a group in their order: a send waits behind a
+  /// waiting lower tag, and returns `invalid_argument` for a lower tag that was never sent before.
+  /// Set it to false if tags are hashes, start again, or reach `send` in any order.
   bool increasing_tags = true;
   /// Without it, a route whose UDP is blocked, throttled or too small also gets a TCP path.
   bool udp_only = false;
@@ -105,12 +107,13 @@ struct RecoveredState {
   /// Priority::high come last. For a backlog above 64 MiB they are read from the disk by each call,
   /// and lack those whose outcomes have been acknowledged since.
   std::vector<std::uint64_t> pending_tags;
-  /// The highest tag that was ever stored with Priority::normal; without `increasing_tags`, the
-  /// latest. Either class can run ahead of the other, so continue each after its own tag.
+  /// Continue after it. It is the highest tag that was ever stored, with either priority, but stays
+  /// below a normal message that was refused for lack of space and then passed by a high one.
+  /// Without `increasing_tags`, it is the tag of the latest message with Priority::normal.
   std::optional<std::uint64_t> last_stored_tag;
   /// Set if that read failed; `pending_tags` is then empty.
   std::optional<Error> error;
-  /// As `last_stored_tag`, for the messages with Priority::high.
+  /// The highest tag with Priority::high; without `increasing_tags`, the latest.
   std::optional<std::uint64_t> last_high_priority_tag;
 };
 
@@ -216,6 +219,7 @@ class PULLWIRE_API Connection {
  private:
   friend class Group;
   friend class PendingFlush;
+  friend class WaitingTags;
   std::uint32_t index_;
   /// The core's index, which also counts the connections of the high class.
   std::uint32_t queue_index_;

@@ -4,6 +4,7 @@
 
 #include "c_api/conversions.hpp"
 #include "runtime/sender/pending_flush.hpp"
+#include "runtime/sender/waiting_tags.hpp"
 
 // NOLINTBEGIN(readability-identifier-naming): the C header names these types.
 struct pullwire_connection {
@@ -533,6 +534,14 @@ pullwire_status pullwire_sender_abort_unstored_message(pullwire_sender* sender,
     return PendingFlush(read_sender(sender))
         .withdraw_unstored_message({convert_id(id->stream_id), id->sequence});
   });
+}
+
+bool pullwire_connection_reserve_tag(pullwire_connection* connection, uint64_t tag) {
+  return WaitingTags(connection->connection).reserve_tag(tag);
+}
+
+void pullwire_connection_release_tag(pullwire_connection* connection, uint64_t tag) {
+  WaitingTags(connection->connection).release_tag(tag);
 }
 
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion) {

@@ -156,7 +156,7 @@ func TestGroupKeepsTheOrderOfAKeyAndItsLastTag(t *testing.T) {
 
 		group = must(openSender(t, senderOptions).ConnectGroup(options))
 		tag, exists := group.LastStoredTag()
-		expectEqual(t, []any{tag, exists}, []any{uint64(100), true})
+		expectEqual(t, []any{tag, exists}, []any{uint64(101), true})
 		tag, exists = group.LastHighPriorityTag()
 		expectEqual(t, []any{tag, exists}, []any{uint64(101), true})
 	}

@@ -16,7 +16,7 @@ import (
 
 // connectWithSmallBuffer returns a connection that has space for 16 small messages.
 func connectWithSmallBuffer(t *testing.T, directory string, receiver *pullwire.Receiver) (*pullwire.Sender, *pullwire.Connection) {
-	sender := openSender(t, pullwire.SenderOptions{OutboxDirectory: directory, MaxMessageSize: 4096})
+	sender := openSender(t, pullwire.SenderOptions{OutboxDirectory: directory, MaxMessageSize: 4096, ArbitraryTags: true})
 	return sender, must(sender.Connect(pullwire.ConnectOptions{Name: "agg", Addresses: receiver.Addresses(), SendBuffer: 4096}))
 }
 

@@ -143,7 +143,7 @@ TEST_F(PriorityTest, RestartRecoversBothClasses) {
   Connection connection = connect_sender(sender, {get_private_address()});
   const RecoveredState state = connection.get_recovered_state();
   EXPECT_THAT(state.pending_tags, ElementsAre(1, 2, 3, 4));
-  EXPECT_EQ(state.last_stored_tag, 3U);
+  EXPECT_EQ(state.last_stored_tag, 4U);
   EXPECT_EQ(state.last_high_priority_tag, 4U);
   EXPECT_EQ(sender.get_statistics().connections.at(0).pending_messages, 4U);
   EXPECT_THAT(sender.cancel(cancelled_id, kTestTimeout), IsOk());
@@ -245,10 +245,10 @@ TEST_F(PriorityTest, GroupRecoversTheUrgentMessagesOfAFormerPlainConnection) {
   Sender sender = open_sender({.outbox = make_outbox()});
   Group group = unwrap_result(sender.connect_group(
       {.name = "group", .members = {{kReceiverName, {get_private_address()}}}}));
-  EXPECT_EQ(group.get_last_stored_tag(), std::nullopt);
+  EXPECT_EQ(group.get_last_stored_tag(), 1U);
   EXPECT_EQ(group.get_last_high_priority_tag(), 1U);
   const RecoveredState state = group.get_connections().at(1).get_recovered_state();
-  EXPECT_EQ(state.last_stored_tag, std::nullopt);
+  EXPECT_EQ(state.last_stored_tag, 1U);
   EXPECT_EQ(state.last_high_priority_tag, 1U);
   send_urgent(group, 2);
   Receiver receiver = open_durable_receiver();
@@ -304,7 +304,7 @@ TEST_P(GroupPriorityTest, UrgentMessagesAreRecoveredInOrder) {
   }
   Sender sender = open_sender({.outbox = make_outbox()});
   Group group = connect_group(sender);
-  EXPECT_EQ(group.get_last_stored_tag(), std::nullopt);
+  EXPECT_EQ(group.get_last_stored_tag(), 2U);
   EXPECT_EQ(group.get_last_high_priority_tag(), 2U);
   ASSERT_EQ(group.get_connections().size(), std::max(GetParam(), 1U));
   EXPECT_THAT(group.get_connections()[0].get_recovered_state().pending_tags, ElementsAre(1, 2));

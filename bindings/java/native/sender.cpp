@@ -159,6 +159,8 @@ std::vector<NativeMethod> list_sender_methods() {
       bind_method<poll_flush>("pollFlush"),
       bind_method<pullwire_flush_free>("freeFlush"),
       bind_method<try_send<pullwire_connection_try_send, pullwire_connection>>("sendOnConnection"),
+      bind_method<pullwire_connection_reserve_tag>("reserveTag"),
+      bind_method<pullwire_connection_release_tag>("releaseTag"),
       bind_method<pullwire_connection_announce>("announceMessage"),
       bind_method<pullwire_connection_set_input_backlog>("setInputBacklog"),
       bind_method<pullwire_connection_get_index>("getConnectionIndex"),

@@ -2,6 +2,7 @@
 #include "pollable_flag.hpp"
 #include "runtime/sender/pending_flush.hpp"
 #include "runtime/sender/send_turns.hpp"
+#include "runtime/sender/waiting_tags.hpp"
 #include "support.hpp"
 
 namespace pullwire::python {
@@ -307,6 +308,15 @@ void bind_pending_flush(py::module_& module) {
       });
 }
 
+void bind_waiting_tags(py::module_& module) {
+  py::class_<WaitingTags>(module, "WaitingTags")
+      .def(py::init<const Connection&>())
+      .def("reserve_tag", &WaitingTags::reserve_tag)
+      .def("release_tag", [](const WaitingTags& self, std::uint64_t tag) {
+        call_without_gil([&] { self.release_tag(tag); });
+      });
+}
+
 void bind_group(py::module_& module) {
   using Key = std::optional<std::uint64_t>;
   py::class_<Group>(module, "Group")
@@ -373,6 +383,7 @@ void bind_sender(py::module_& module) {
            })
       .def("flush", run_with_timeout<Sender, &Sender::flush>, "timeout"_a = py::none());
   bind_pending_flush(module);
+  bind_waiting_tags(module);
 }
 
 }  // namespace pullwire::python

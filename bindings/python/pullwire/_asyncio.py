@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, Self
 
 from ._batch import MessageBatch
 from ._endpoints import Receiver, Sender, close_on_exit
-from ._native import Completion, Connection, Group, Message, PendingFlush
+from ._native import Completion, Connection, Group, Message, PendingFlush, WaitingTags
 from ._waiting import start_call, wait_before_cancellation
 from .types import Closed, Event, EventKind, Header, MessageId, Priority, ReceiverAddress, Timeout
 
@@ -295,24 +295,39 @@ class _AsyncTarget:
         self._accept_locks = {priority: asyncio.Lock() for priority in Priority}
         self._call_count = 0
         self._connections = target.get_connections() if isinstance(target, Group) else [target]
+        self._waiting_tags = WaitingTags(self._connections[0])
+        self._reserved_tag = 0
+
+    @contextlib.contextmanager
+    def _reserve_tag(self, tag: int) -> Iterator[None]:
+        # An earlier call with a higher tag would hold the lock while it waits for this one.
+        if tag <= self._reserved_tag or not self._waiting_tags.reserve_tag(tag):
+            yield
+            return
+        self._reserved_tag = tag
+        try:
+            yield
+        finally:
+            self._waiting_tags.release_tag(tag)
 
     async def _accept_message(
-        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+        self, tag: int, priority: Priority | str, try_send: Callable[[], MessageId | None]
     ) -> MessageId:
-        async with self._accept_locks[Priority(priority)]:
-            self._call_count += 1
-            task = asyncio.current_task()
-            # A cancellation that the previous send put off comes before this message is accepted.
-            if self._call_count % _SENDS_PER_YIELD == 0 or (task is not None and task.cancelling()):
-                await asyncio.sleep(0)
-            while not (message_id := try_send()):
-                await self._sender._wait_for_change()
-            return message_id
+        with self._reserve_tag(tag):
+            async with self._accept_locks[Priority(priority)]:
+                self._call_count += 1
+                task = asyncio.current_task()
+                # A cancellation that the previous send put off precedes this acceptance.
+                if self._call_count % _SENDS_PER_YIELD == 0 or (task and task.cancelling()):
+                    await asyncio.sleep(0)
+                while not (message_id := try_send()):
+                    await self._sender._wait_for_change()
+                return message_id
 
     async def _send_message(
-        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+        self, tag: int, priority: Priority | str, try_send: Callable[[], MessageId | None]
     ) -> MessageId:
-        message_id = await self._accept_message(priority, try_send)
+        message_id = await self._accept_message(tag, priority, try_send)
         with _label_cancellation(message_id):
             if await wait_before_cancellation(
                 lambda: self._sender._wait_until_stored(message_id),
@@ -322,9 +337,9 @@ class _AsyncTarget:
         raise asyncio.CancelledError
 
     async def _deliver_message(
-        self, priority: Priority | str, try_send: Callable[[], MessageId | None]
+        self, tag: int, priority: Priority | str, try_send: Callable[[], MessageId | None]
     ) -> Completion:
-        message_id = await self._accept_message(priority, try_send)
+        message_id = await self._accept_message(tag, priority, try_send)
         with _label_cancellation(message_id):
             return await self._sender._wait_for_outcome(message_id)
 
@@ -356,6 +371,7 @@ class AsyncConnection(_AsyncTarget):
         While the outbox fails, a cancellation withdraws the message instead.
         """
         return await self._send_message(
+            tag,
             priority,
             lambda: self.connection.try_send(
                 payload,
@@ -383,6 +399,7 @@ class AsyncConnection(_AsyncTarget):
         `message_id`, and the sender's iterator yields its outcome.
         """
         return await self._deliver_message(
+            tag,
             priority,
             lambda: self.connection.try_send(
                 payload,
@@ -414,6 +431,7 @@ class AsyncGroup(_AsyncTarget):
         key: int | None = None,
     ) -> MessageId:
         return await self._send_message(
+            tag,
             priority,
             lambda: self.group.try_send(
                 payload,
@@ -438,6 +456,7 @@ class AsyncGroup(_AsyncTarget):
         key: int | None = None,
     ) -> Completion:
         return await self._deliver_message(
+            tag,
             priority,
             lambda: self.group.try_send(
                 payload,

@@ -228,8 +228,7 @@ pullwire_status pullwire_group_try_send(pullwire_group* group, const void* paylo
 pullwire_status pullwire_group_flush(pullwire_group* group, int64_t timeout);
 /* The lanes or the members come first, in order. Returns NULL after the last one. */
 pullwire_connection* pullwire_group_get_connection(pullwire_group* group, size_t index);
-/* These return the last tag of the normal and of the high priority. They return false, and leave
- * `*tag`, if the outbox had none. */
+/* These return false, and leave `*tag`, if the outbox had none. */
 bool pullwire_group_get_last_stored_tag(const pullwire_group* group, uint64_t* tag);
 bool pullwire_group_get_last_high_priority_tag(const pullwire_group* group, uint64_t* tag);
 size_t pullwire_group_get_member_index(const pullwire_group* group, uint64_t key);
@@ -251,6 +250,12 @@ void pullwire_flush_free(pullwire_flush* flush);
  * PULLWIRE_TIMEOUT if it is aborted: it is then never sent, and gets no completion. */
 pullwire_status pullwire_sender_abort_unstored_message(pullwire_sender* sender,
                                                        const pullwire_message_id* id);
+
+/* For a call that waits for space by repeating `try_send`. Returns whether higher tags of the
+ * connection, or of its group, now wait for `tag` as they would for a waiting `send`. If so,
+ * release the tag when the call ends, and do not queue the call behind one with a higher tag. */
+bool pullwire_connection_reserve_tag(pullwire_connection* connection, uint64_t tag);
+void pullwire_connection_release_tag(pullwire_connection* connection, uint64_t tag);
 
 /* Lets the outbox forget the outcome, and frees `completion`. */
 pullwire_status pullwire_completion_acknowledge(pullwire_completion* completion);

@@ -53,6 +53,12 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   if (!layout) {
     return layout;
   }
+  if (has_increasing_tags_) {
+    layout->last_stored_tag =
+        collect_recovered_tags(layout->first_connection_index,
+                               {layout->last_stored_tag, layout->last_high_priority_tag})
+            .find_resume_tag();
+  }
   register_connections(now);
   finish_update(lock);
   return layout;
@@ -113,15 +119,19 @@ Result<MessageId> SenderRuntime::send_to_group(std::uint32_t group_index, std::u
     return send_message(first_index, std::move(payload), options, timeout);
   }
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
-  const Result<Destination> destination =
-      choose_connection(group_index, first_index, options, deadline);
-  if (!destination) {
-    return destination.error();
-  }
-  if (deadline && *deadline != kNever) {
-    timeout = std::max(Duration(), *deadline - read_clock());
-  }
-  return send_to_destination(*destination, std::move(payload), options, timeout);
+  const auto send = [&]() -> Result<MessageId> {
+    Result<Destination> destination =
+        choose_connection(group_index, first_index, options, deadline);
+    if (!destination) {
+      return destination.error();
+    }
+    destination->origin_index = first_index;
+    if (deadline && *deadline != kNever) {
+      timeout = std::max(Duration(), *deadline - read_clock());
+    }
+    return send_to_destination(*destination, std::move(payload), options, timeout);
+  };
+  return send_in_tag_order(first_index, options, std::cref(send));
 }
 
 Result<Group> Sender::connect_group(const GroupOptions& options) {

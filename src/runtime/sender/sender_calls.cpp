@@ -59,6 +59,8 @@ void SenderRuntime::register_connections(Instant now) {
   if (connections_.size() == core_.count_connections()) {
     return;
   }
+  tag_order_.add_series(core_.count_connections(),
+                        collect_recovered_tags(static_cast<std::uint32_t>(connections_.size())));
   for (auto index = static_cast<std::uint32_t>(connections_.size());
        index < core_.count_connections(); ++index) {
     connections_.push_back({core_.get_public_name(index), core_.get_priority(index)});
@@ -76,12 +78,16 @@ Result<MessageId> SenderRuntime::send_message(std::uint32_t connection_index, Pa
     return Error{ErrorCode::invalid_argument, fmt::format("priority is {}; expected normal or high",
                                                           static_cast<int>(options.priority))};
   }
-  const Result<std::uint32_t> index =
-      options.priority == Priority::high ? open_urgent_lane(connection_index) : connection_index;
-  if (!index) {
-    return index.error();
-  }
-  return send_to_destination({*index}, std::move(payload), options, timeout);
+  const auto send = [&]() -> Result<MessageId> {
+    const Result<std::uint32_t> index =
+        options.priority == Priority::high ? open_urgent_lane(connection_index) : connection_index;
+    if (!index) {
+      return index.error();
+    }
+    return send_to_destination({.connection_index = *index, .origin_index = connection_index},
+                               std::move(payload), options, timeout);
+  };
+  return send_in_tag_order(connection_index, options, std::cref(send));
 }
 
 Result<std::uint32_t> SenderRuntime::open_urgent_lane(std::uint32_t connection_index) noexcept {
@@ -99,6 +105,7 @@ Result<MessageId> SenderRuntime::send_to_destination(Destination destination, Pa
                                                      const SendOptions& options,
                                                      std::optional<Duration> timeout) {
   const auto deadline = timeout ? std::optional(make_deadline(*timeout)) : std::nullopt;
+  destination.tag = options.tag;
   if (const Status status = validate_headers(options.headers); !status) {
     return status.error();
   }
@@ -152,7 +159,7 @@ Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload
   }
   const std::uint32_t connection_index = destination.connection_index;
   const Instant now = read_clock();
-  auto id = core_.submit_message(now, connection_index, std::move(shared), options, saved_size);
+  auto id = accept_message(now, destination, std::move(shared), options, saved_size);
   connections_[connection_index].turns.count_message(get_message_charge(size));
   end_turn(connection_index);
   if (id && !is_durable_ && batcher_.try_defer_message(now, size)) {
@@ -174,7 +181,13 @@ Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload
 
 Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, std::uint64_t size,
                                         std::optional<Instant> deadline) {
-  while (state_ == State::open) {
+  while (true) {
+    if (Status status = wait_for_lower_tags(lock, destination, deadline); !status) {
+      return status;
+    }
+    if (state_ != State::open) {
+      return make_closed_error();
+    }
     const std::uint32_t connection_index = destination.connection_index;
     ConnectionState& connection = connections_[connection_index];
     Status status = core_.check_capacity(connection_index, size);
@@ -208,7 +221,6 @@ Status SenderRuntime::wait_for_capacity(Lock& lock, Destination& destination, st
     progress_condition_.wait_until(lock,
                                    turn_time > now ? std::min(turn_time, *deadline) : *deadline);
   }
-  return make_closed_error();
 }
 
 void SenderRuntime::end_other_turns(const Destination& destination, Instant expiry_time) {
@@ -250,6 +262,7 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
     if (read_clock() >= limit) {
       MessageLedger& ledger = outbox.get_ledger(connection_index);
       ledger.withdraw_message(sequence);
+      forget_unstored_tags();
       if (ledger.is_withdrawal_in_doubt(sequence)) {
         note_withdrawals(lock);
       }
@@ -407,14 +420,25 @@ Status SenderRuntime::check_unconnected_names(ErrorCode code) {
 
 RecoveredState SenderRuntime::get_recovered_state(std::uint32_t connection_index) {
   RecoveredState state = read_recovered_state(connection_index);
-  if (const auto lane_index = inspect_core(
-          [&](const SenderCore& core) { return core.find_own_urgent_lane(connection_index); })) {
+  const auto lane_index = inspect_core(
+      [&](const SenderCore& core) { return core.find_own_urgent_lane(connection_index); });
+  if (lane_index) {
     merge_recovered_state(state, read_recovered_state(*lane_index), has_increasing_tags_);
   } else if (inspect_core([&](const SenderCore& core) {
                return core.get_priority(connection_index) == Priority::high;
              })) {
     // A group lists the urgent lane of a former plain connection as a connection of its own.
     state.last_high_priority_tag = std::exchange(state.last_stored_tag, std::nullopt);
+  }
+  if (has_increasing_tags_) {
+    const auto passed_tag = inspect_core([&](const SenderCore& core) {
+      return core.get_outbox()
+          .get_ledger(lane_index.value_or(connection_index))
+          .get_recovered_passed_tag();
+    });
+    state.last_stored_tag =
+        RecoveredTags{state.last_stored_tag, state.last_high_priority_tag, passed_tag}
+            .find_resume_tag();
   }
   return state;
 }

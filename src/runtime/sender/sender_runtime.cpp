@@ -109,6 +109,16 @@ Result<SenderRuntime::Resources> open_resources(const SenderOptions& options,
   return resources;
 }
 
+std::uint64_t find_highest_tag(const std::optional<RecoveredOutbox>& outbox) {
+  std::uint64_t tag = 0;
+  if (outbox) {
+    for (const auto& [name, connection] : outbox->connections) {
+      tag = std::max(tag, connection.last_stored_tag.value_or(0));
+    }
+  }
+  return tag;
+}
+
 SenderConfig bind_certificate_expiry(SenderConfig config, const OpenSslEngine& engine) {
   config.read_certificate_expiry = [&engine] {
     return engine.get_credentials().context()->get_expiry_time();
@@ -171,6 +181,8 @@ SenderRuntime::SenderRuntime(SenderOptions& options, Resources resources)
       has_increasing_tags_(options.increasing_tags),
       has_explicit_acknowledgement_(options.explicit_acknowledgement),
       outbox_(std::move(resources.outbox)),
+      tag_order_(is_durable_ && has_increasing_tags_,
+                 find_highest_tag(resources.config.recovered_outbox)),
       resolver_(std::bind_front(&SenderRuntime::apply_resolution, this)),
       core_(bind_certificate_expiry(std::move(resources.config), engine_), random_, handshakes_,
             &resolver_),
@@ -241,6 +253,7 @@ void SenderRuntime::poll_core() {
   }
   uplinks_.write_datagrams(now, output_);
   collect_output(now);
+  release_expired_tags(now);
   payload_pool_.trim_cache(now);
 }
 
@@ -281,6 +294,9 @@ void SenderRuntime::publish_event(Event event) {
   if (connection != connections_.end() && event.kind == EventKind::writable &&
       !std::exchange(connection->expects_writable, false)) {
     return;
+  }
+  if (event.kind == EventKind::outbox_behind || event.kind == EventKind::storage_damaged) {
+    tag_order_.allow_late_tags();
   }
   // Each commit has a `stored` event, and an outbox in memory is behind after every restart.
   if (event.kind != (is_durable_ ? EventKind::stored : EventKind::outbox_behind)) {

@@ -19,6 +19,7 @@
 #include "runtime/sender/revocation_file.hpp"
 #include "runtime/sender/send_batcher.hpp"
 #include "runtime/sender/send_turns.hpp"
+#include "runtime/sender/tag_order.hpp"
 #include "runtime/sender/uplink_discovery.hpp"
 #include "sender/messages/outbox_scheduler.hpp"
 #include "wire/compression.hpp"
@@ -54,6 +55,9 @@ class SenderRuntime : public ProcessBound {
   /// Never blocks without a `timeout`. If the copy of `payload` throws, the call had no effect.
   Result<MessageId> send_message(std::uint32_t connection_index, Payload payload,
                                  const SendOptions& options, std::optional<Duration> timeout);
+  /// As those of WaitingTags.
+  bool reserve_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept;
+  void release_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept;
   Status withdraw_unstored_message(const MessageId& id);
   Status cancel_message(const MessageId& id, Duration timeout);
   void announce_message(std::uint32_t connection_index, std::uint64_t size, Duration delay);
@@ -104,6 +108,9 @@ class SenderRuntime : public ProcessBound {
     /// The connections of its members.
     std::uint32_t first_index = 0;
     std::uint32_t end_index = 0;
+    /// The connection that the application has called, or the group's first one.
+    std::uint32_t origin_index = 0;
+    std::uint64_t tag = 0;
   };
 
   using Lock = std::unique_lock<FairMutex>;
@@ -115,6 +122,8 @@ class SenderRuntime : public ProcessBound {
     Priority priority = Priority::normal;
     /// A `try_send` was refused. Blocking sends need no EventKind::writable.
     bool expects_writable = false;
+    /// A `try_send` was refused for a lower tag.
+    bool waits_for_tag = false;
     SendTurns turns;
   };
 
@@ -165,6 +174,25 @@ class SenderRuntime : public ProcessBound {
   Result<MessageId> send_to_destination(Destination destination, Payload payload,
                                         const SendOptions& options,
                                         std::optional<Duration> timeout);
+  /// Adds the tags of the connections from `first_index` on to `tags`.
+  RecoveredTags collect_recovered_tags(std::uint32_t first_index, RecoveredTags tags = {}) const;
+  /// Returns `send()`, during which the tag is reserved.
+  Result<MessageId> send_in_tag_order(std::uint32_t connection_index, const SendOptions& options,
+                                      const std::function<Result<MessageId>()>& send);
+  /// Keeps a reservation for a thread that repeats its call after a timeout. Takes the lock.
+  void retain_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept;
+  /// Also lowers `poll_time_` to the next expiry.
+  void release_expired_tags(Instant now);
+  /// Also returns when the sender closes.
+  Status wait_for_lower_tags(Lock& lock, const Destination& destination,
+                             std::optional<Instant> deadline);
+  void wake_blocked_tags();
+  /// Follows a withdrawal, which must leave its tag without effect.
+  void forget_unstored_tags();
+  /// Passes a message for which there is space to the core.
+  Result<MessageId> accept_message(Instant now, const Destination& destination,
+                                   SharedPayload payload, const SendOptions& options,
+                                   std::uint32_t saved_size);
   /// After a success the thread keeps its turn, which `end_turn` must end.
   Status wait_for_capacity(Lock& lock, Destination& destination, std::uint64_t size,
                            std::optional<Instant> deadline);
@@ -216,6 +244,9 @@ class SenderRuntime : public ProcessBound {
   std::mutex withdrawal_mutex_;
   std::unique_ptr<OutboxStore> outbox_;
 
+  /// Has its own lock, under which no other is taken.
+  TagOrder tag_order_;
+
   /// `close` stops it, so that no callback outlasts the members below.
   NameResolver resolver_;
   FairMutex mutex_;
@@ -244,6 +275,8 @@ class SenderRuntime : public ProcessBound {
   /// When the outbox next checks that its journal was not cut short.
   Instant repair_time_;
   Status commit_status_;
+  /// When `release_expired_tags` next has work.
+  Instant tag_expiry_time_ = kNever;
   /// How many calls of `note_withdrawals` there were, and how many of them a write has covered.
   std::uint64_t requested_note_count_ = 0;
   std::uint64_t written_note_count_ = 0;

@@ -87,6 +87,7 @@ MessageLedger::MessageLedger(Instant now, SenderContext& context, std::uint32_t 
       next_sequence_(recovered.next_sequence),
       stored_sequence_(recovered.next_sequence),
       last_stored_tag_(recovered.last_stored_tag),
+      recovered_passed_tag_(recovered.passed_tag),
       streams_(std::move(recovered.streams)),
       store_id_(recovered.receipt_store_id),
       attach_state_(std::move(recovered.attach_state)),
@@ -262,6 +263,12 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
     handle_stored_sequence(now, nullptr);
   }
   return MessageId{streams_.back().stream_id, sequence};
+}
+
+void MessageLedger::store_passed_tag(Instant now, std::optional<std::uint64_t> tag) {
+  if (std::exchange(passed_tag_, tag) != tag) {
+    context_.outbox.add_record(now, connection_index_, {name_, StoredPassedTag{tag}});
+  }
 }
 
 void MessageLedger::queue_message(OutgoingMessage message) {

@@ -31,6 +31,11 @@ class MessageLedger {
   void set_input_backlog(Instant now, const InputBacklog& input) { meter_.set_input(now, input); }
   const std::optional<UniqueId>& get_store_id() const { return store_id_; }
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
+  /// See StoredPassedTag. The first is constant.
+  std::optional<std::uint64_t> get_recovered_passed_tag() const { return recovered_passed_tag_; }
+  std::optional<std::uint64_t> get_passed_tag() const { return passed_tag_; }
+  /// It is synced in its order among the messages of all connections.
+  void store_passed_tag(Instant now, std::optional<std::uint64_t> tag);
 
   Status check_capacity(std::uint64_t size);
   Result<MessageId> submit_message(Instant now, SharedPayload payload, const SendOptions& options,
@@ -210,6 +215,8 @@ class MessageLedger {
   std::uint64_t flush_sequence_ = 0;
   Instant flush_expiry_time_;
   std::optional<std::uint64_t> last_stored_tag_;
+  std::optional<std::uint64_t> recovered_passed_tag_;
+  std::optional<std::uint64_t> passed_tag_ = recovered_passed_tag_;
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;
   /// Withdrawn messages that a commit may have written, until their cancellations are synced.

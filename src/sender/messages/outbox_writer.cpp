@@ -34,8 +34,9 @@ void OutboxWriter::add_record(Instant now, std::uint32_t connection_index, Outbo
     unstored_charge_ += charge;
     urgent_charge_ += is_urgent(record) ? charge : 0;
   }
-  const bool is_ordered_with_messages =
-      message != nullptr || std::holds_alternative<StreamStart>(record.change);
+  const bool is_ordered_with_messages = message != nullptr ||
+                                        std::holds_alternative<StreamStart>(record.change) ||
+                                        std::holds_alternative<StoredPassedTag>(record.change);
   Queue& queue = queues_[is_ordered_with_messages                               ? message_queue
                          : std::holds_alternative<StoredOutcome>(record.change) ? outcome_queue
                                                                                 : other_queue];

@@ -71,7 +71,7 @@ SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
   if (get_unstored_charge() + outcome_charge_ + charge > send_buffer_) {
     return Limit::send_buffer;
   }
-  // No write passes an earlier one, so that a crash leaves a prefix of the accepted messages. An
+  // No write passes an earlier one, or `last_stored_tag` would not cover all earlier messages. An
   // urgent message therefore waits for this much.
   if (context_.has_urgent_lane && priority_ == Priority::normal &&
       context_.outbox.get_unstored_normal_charge() >= context_.outbox.get_request_limit()) {

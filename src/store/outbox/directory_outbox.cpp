@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <ranges>
+#include <set>
 
 #include "store/log/log.hpp"
 #include "store/outbox/fingerprint_copier.hpp"
@@ -90,6 +91,37 @@ void visit_journal_records(std::span<const OutboxRecord> records, const Addition
   }
 }
 
+/// Describes `state` after the commit of `records`, without its outcomes and acknowledgements.
+StoredSnapshot make_snapshot(const OutboxState& state, std::span<const OutboxRecord> records,
+                             const Additions& additions) {
+  RecordEncoder encoder;
+  for (const auto& [name, connection] : state.connections) {
+    encoder.set_connection(name);
+    connection.encode_summary(encoder);
+  }
+  for (const OutboxRecord& record : records) {
+    if (holds_change<StreamStart>(record) || holds_change<StoredCancellation>(record) ||
+        holds_change<StoredCancelRequest>(record) || holds_change<StoredReceiptStoreId>(record) ||
+        holds_change<StoredAttachState>(record) || holds_change<StoredPassedTag>(record)) {
+      encoder.set_connection(record.connection_name);
+      std::visit([&](const auto& change) { encoder.add_record(change); }, record.change);
+    }
+  }
+  for (const auto& [name, addition] : additions) {
+    if (!addition.messages.empty()) {
+      const std::uint64_t next_sequence = addition.messages.back()->sequence + 1;
+      encoder.set_connection(name);
+      encoder.add_record(StoredSettlement{{next_sequence, next_sequence}});
+      encoder.add_record(StoredLastTag{addition.last_tag});
+    }
+  }
+  StoredSnapshot snapshot{.commit_number = state.commit_number + 1};
+  for (const ByteSpan piece : encoder.get_records()) {
+    snapshot.records.insert(snapshot.records.end(), piece.begin(), piece.end());
+  }
+  return snapshot;
+}
+
 RecoveredOutbox export_outbox(const OutboxState& state, OutboxReader& reader) {
   RecoveredOutbox outbox{
       .usage = state.get_usage(), .damage_report = state.damage_report, .clock = state.clock};
@@ -108,7 +140,11 @@ class DirectoryOutbox final : public OutboxStore {
         state_(std::move(state)),
         reserve_size_(std::max(options.min_checkpoint_offset / 4, 2 * kLogBlockSize)),
         segment_charge_(segment_charge),
-        next_segment_id_(first_segment_id) {}
+        next_segment_id_(first_segment_id) {
+    for (const auto& [name, connection] : state_.connections) {
+      update_unfinished_names(name, connection);
+    }
+  }
 
   Result<RecoveredOutbox> finish_opening(std::vector<std::uint64_t> unused_segment_ids) {
     unused_segment_ids_ = std::move(unused_segment_ids);
@@ -148,7 +184,7 @@ class DirectoryOutbox final : public OutboxStore {
     }
     may_hold_failed_commit_ = false;
     Additions additions = collect_additions(records, state_);
-    Status status = write_segments(additions);
+    Status status = write_segments(records, additions);
     if (status) {
       copy_fingerprints(records.size(), additions);
       status = commit_to_journal(records, additions);
@@ -231,12 +267,13 @@ class DirectoryOutbox final : public OutboxStore {
     return records->empty() ? Status() : commit_records(*records);
   }
 
-  Status write_segments(Additions& additions) {
+  Status write_segments(std::span<const OutboxRecord> records, Additions& additions) {
     for (auto& [name, addition] : additions) {
       const std::uint64_t charge =
           state_.get_connection(name).get_resident_charge() + addition.charge;
       if (!addition.messages.empty() && charge >= segment_charge_) {
-        if (Status status = write_connection_segments(name, charge, addition); !status) {
+        const StoredSnapshot snapshot = make_snapshot(state_, records, additions);
+        if (Status status = write_connection_segments(name, charge, snapshot, addition); !status) {
           return status;
         }
       }
@@ -246,7 +283,7 @@ class DirectoryOutbox final : public OutboxStore {
 
   /// Writes the connection's resident and added messages, which have `charge` in all.
   Status write_connection_segments(const std::string& name, std::uint64_t charge,
-                                   Addition& addition) {
+                                   const StoredSnapshot& snapshot, Addition& addition) {
     const ConnectionState& connection = state_.get_connection(name);
     std::vector<StreamStart> streams = connection.get_streams();
     if (addition.stream) {
@@ -267,7 +304,7 @@ class DirectoryOutbox final : public OutboxStore {
       unused_segment_ids_.push_back(next_segment_id_);
       const auto segment =
           write_segment(log_.get_directory(), log_.get_id(), next_segment_id_++, name, streams,
-                        connection.find_unfinished_sequence(), remaining.first(count));
+                        connection.find_unfinished_sequence(), snapshot, remaining.first(count));
       if (!segment) {
         return segment.error();
       }
@@ -299,6 +336,14 @@ class DirectoryOutbox final : public OutboxStore {
   FrameBody encode_changes(std::span<const OutboxRecord> records,
                            const Additions& additions) const {
     RecordEncoder encoder;
+    // Any intact commit then names the messages that damage has destroyed before it, which its
+    // own tags would otherwise hide from an application that continues after the last one.
+    for (const std::string& name : unfinished_names_) {
+      if (!additions.contains(name)) {
+        encoder.set_connection(name);
+        state_.get_connection(name).encode_short_summary(encoder);
+      }
+    }
     for (const std::string& name : std::views::keys(additions)) {
       if (const auto entry = state_.connections.find(name); entry != state_.connections.end()) {
         encoder.set_connection(name);
@@ -348,11 +393,20 @@ class DirectoryOutbox final : public OutboxStore {
     for (const std::string& name : std::views::keys(additions)) {
       if (const auto entry = state_.connections.find(name); entry != state_.connections.end()) {
         entry->second.collect_garbage(unused_segment_ids_);
+        update_unfinished_names(name, entry->second);
       }
     }
     state_size_ += state_.estimate_encoded_size(std::views::keys(additions));
     remove_unused_segments();
     return {};
+  }
+
+  void update_unfinished_names(const std::string& name, const ConnectionState& connection) {
+    if (connection.has_unfinished_messages()) {
+      unfinished_names_.insert(name);
+    } else {
+      unfinished_names_.erase(name);
+    }
   }
 
   /// Returns whether `record` is an outcome that takes more of the journal than its message did.
@@ -415,6 +469,8 @@ class DirectoryOutbox final : public OutboxStore {
   OutboxReader reader_{state_, log_.get_directory(), log_.get_id()};
   /// By connection name.
   std::map<std::string, FingerprintCopier> fingerprint_copiers_;
+  /// The connections that have a pending message or an unacknowledged outcome.
+  std::set<std::string> unfinished_names_;
   std::uint64_t reserve_size_;
   std::uint64_t segment_charge_;
   std::uint64_t next_segment_id_;

@@ -40,6 +40,8 @@ enum class RecordType : std::uint8_t {
   /// `timed_segment` with its saved size. A release that cannot decompress must refuse the journal.
   compressed_segment = 28,
   member_list = 29,
+  snapshot = 30,
+  passed_tag = 31,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -168,6 +170,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredAttachState{read_opaque_bytes(body)};
     case RecordType::member_list:
       return StoredMemberList{read_opaque_bytes(body)};
+    case RecordType::snapshot:
+      return StoredSnapshot{body.read_varint(kMaxStoredCount), read_opaque_bytes(body)};
     case RecordType::names:
       return OutboxNames{read_text(body), read_text(body)};
     case RecordType::message_header:
@@ -178,6 +182,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredCancelRequest{read_range(body), read_cancellation(body)};
     case RecordType::last_tag:
       return StoredLastTag{read_optional(body)};
+    case RecordType::passed_tag:
+      return StoredPassedTag{read_optional(body)};
     case RecordType::damage_report:
       return StoredDamageReport{read_text(body)};
     case RecordType::damaged_ranges: {
@@ -329,6 +335,11 @@ void RecordEncoder::add_record(const StoredLastTag& last_tag) {
   records_.write_optional(last_tag.tag);
 }
 
+void RecordEncoder::add_record(const StoredPassedTag& passed_tag) {
+  records_.write_fixed(RecordType::passed_tag);
+  records_.write_optional(passed_tag.tag);
+}
+
 void RecordEncoder::add_record(const StoredReceiptStoreId& store) {
   records_.write_fixed(RecordType::receipt_store_id);
   records_.write_fixed(store.id);
@@ -401,6 +412,13 @@ void RecordEncoder::add_record(const StoredFingerprints& fingerprints) {
   records_.write_varint(fingerprints.first_sequence);
   records_.write_varint(fingerprints.values.size());
   records_.copy_bytes(std::as_bytes(std::span(fingerprints.values)));
+}
+
+void RecordEncoder::add_record(const StoredSnapshot& snapshot) {
+  records_.write_fixed(RecordType::snapshot);
+  records_.write_varint(snapshot.commit_number);
+  records_.write_varint(snapshot.records.size());
+  records_.copy_bytes(snapshot.records);
 }
 
 std::vector<ByteSpan> RecordEncoder::get_records() const {

@@ -51,6 +51,15 @@ struct StoredFingerprints {
   std::vector<std::uint32_t> values;
 };
 
+/// Ends a segment. It describes every connection as of the commit that wrote the segment, so that
+/// a segment which outlasts the journal shows what was stored before its messages.
+struct StoredSnapshot {
+  /// 0 if an earlier release wrote the segment.
+  std::uint64_t commit_number = 0;
+  /// Encoded records, without messages.
+  std::vector<std::byte> records;
+};
+
 /// Ends a connection in a checkpoint of format 1 or 2, which lists every pending message.
 struct LegacyPosition {
   std::uint64_t next_sequence = 0;
@@ -62,7 +71,7 @@ using DecodedRecord =
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
                  LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-                 StoredFingerprints, StoredMemberList>;
+                 StoredFingerprints, StoredMemberList, StoredSnapshot, StoredPassedTag>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -87,6 +96,7 @@ class RecordEncoder {
   void add_record(const StoredCancellation& cancellation);
   void add_record(const StoredCancelRequest& request);
   void add_record(const StoredLastTag& last_tag);
+  void add_record(const StoredPassedTag& passed_tag);
   void add_record(const StoredReceiptStoreId& store);
   void add_record(const StoredAttachState& state);
   void add_record(const StoredMemberList& list);
@@ -97,6 +107,7 @@ class RecordEncoder {
   void add_record(const StoredSegment& segment);
   void add_record(const StoredSettlement& settlement);
   void add_record(const StoredFingerprints& fingerprints);
+  void add_record(const StoredSnapshot& snapshot);
 
   /// Both refer to the encoder and to the records' payloads.
   std::vector<ByteSpan> get_records() const;

@@ -60,7 +60,7 @@ bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
       if constexpr (std::is_same_v<Record, MessageHeader>) {
         const ByteSpan payload = get_clipped_range(payloads, record.payload_offset, record.size);
         state_.apply_record(name, verify_payload(record, copy_payload(payload)));
-      } else {
+      } else if constexpr (!std::is_same_v<Record, StoredSnapshot>) {
         state_.apply_record(name, record);
       }
     };
@@ -147,6 +147,38 @@ std::vector<std::uint64_t> OutboxRecovery::list_uncertain_segments() {
   return ids;
 }
 
+Status OutboxRecovery::apply_latest_snapshot(Directory& directory, const UniqueId& log_id,
+                                             std::span<const std::uint64_t> ids) {
+  StoredSnapshot snapshot;
+  for (const std::uint64_t id : ids) {
+    const auto segment = SegmentReader::open(directory, log_id, id);
+    if (!segment) {
+      return segment.error();
+    }
+    if (segment->get_snapshot().commit_number > snapshot.commit_number) {
+      snapshot = segment->get_snapshot();
+    }
+  }
+  if (snapshot.commit_number > state_.commit_number) {
+    apply_block({.header = {.number = snapshot.commit_number}, .records = snapshot.records}, {});
+    return {};
+  }
+  // Later commits have the positions, but only a connection's own commits have its attach state.
+  std::map<std::string, std::vector<std::byte>> attach_states;
+  ByteReader reader(snapshot.records);
+  decode_outbox_records(reader, [&](const std::string& name, const DecodedRecord& record) {
+    if (const auto* attach_state = std::get_if<StoredAttachState>(&record)) {
+      attach_states[name] = attach_state->bytes;
+    }
+  });
+  for (auto& [name, connection] : state_.connections) {
+    if (!connection.has_attach_state()) {
+      connection.apply_record(StoredAttachState{attach_states[name]});
+    }
+  }
+  return {};
+}
+
 Status OutboxRecovery::adopt_segments(Directory& directory, const UniqueId& log_id,
                                       std::span<const std::uint64_t> ids) {
   for (const std::uint64_t id : ids) {
@@ -173,7 +205,8 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
   if (!log.damage.empty()) {
     std::vector<std::uint64_t> adopted_ids = list_uncertain_segments();
     std::ranges::copy(select_unknown_segments(state_, *ids), std::back_inserter(adopted_ids));
-    if (Status status = adopt_segments(directory, log.log_id, adopted_ids); !status) {
+    Status status = apply_latest_snapshot(directory, log.log_id, adopted_ids);
+    if (status = status ? adopt_segments(directory, log.log_id, adopted_ids) : status; !status) {
       return status.error();
     }
   }

@@ -34,6 +34,9 @@ class OutboxRecovery {
   void resolve_gaps(const StreamId& random_id);
   /// Returns the ids of the known segments that may have the only record of a stream.
   std::vector<std::uint64_t> list_uncertain_segments();
+  /// Adds what the journal has lost of the latest snapshot in the segments `ids`.
+  Status apply_latest_snapshot(Directory& directory, const UniqueId& log_id,
+                               std::span<const std::uint64_t> ids);
   Status adopt_segments(Directory& directory, const UniqueId& log_id,
                         std::span<const std::uint64_t> ids);
 

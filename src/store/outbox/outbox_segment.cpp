@@ -38,6 +38,7 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
                                     const std::string& connection_name,
                                     std::span<const StreamStart> streams,
                                     std::uint64_t unfinished_sequence,
+                                    const StoredSnapshot& snapshot,
                                     std::span<const StoredMessage* const> messages) {
   RecordEncoder encoder;
   encoder.set_connection(connection_name);
@@ -52,6 +53,7 @@ Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id
     encoder.add_record(*message);
     add_message(segment, *message, message->payload.bytes.size());
   }
+  encoder.add_record(snapshot);
   FrameBody block;
   write_block(BlockKind::segment, log_id, id, encoder, block);
   std::vector<ByteSpan> pieces;
@@ -144,6 +146,8 @@ Status SegmentReader::read_records(const UniqueId& log_id) {
         streams_.push_back(*start);
       } else if (const auto* settlement = std::get_if<StoredSettlement>(&record)) {
         unfinished_sequence_ = settlement->sequences.end;
+      } else if (const auto* snapshot = std::get_if<StoredSnapshot>(&record)) {
+        snapshot_ = *snapshot;
       } else if (const auto* header = std::get_if<MessageHeader>(&record);
                  header != nullptr &&
                  (headers_.empty() || header->sequence > headers_.back().sequence)) {

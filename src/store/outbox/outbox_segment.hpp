@@ -11,11 +11,13 @@ std::string get_segment_name(std::uint64_t id);
 std::optional<std::uint64_t> parse_segment_name(std::string_view name);
 
 /// Writes and syncs the file, but not its directory entry. `messages` must not be empty.
-/// `streams` and `unfinished_sequence` describe the connection, in case the journal is lost.
+/// `streams` and `unfinished_sequence` describe the connection, and `snapshot` the whole outbox, in
+/// case the journal is lost.
 Result<StoredSegment> write_segment(Directory& directory, const UniqueId& log_id, std::uint64_t id,
                                     const std::string& connection_name,
                                     std::span<const StreamStart> streams,
                                     std::uint64_t unfinished_sequence,
+                                    const StoredSnapshot& snapshot,
                                     std::span<const StoredMessage* const> messages);
 
 /// Holds the headers of a segment's messages, and reads their payloads on demand.
@@ -30,6 +32,7 @@ class SegmentReader {
   const std::string& get_connection_name() const { return connection_name_; }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
   std::uint64_t get_unfinished_sequence() const { return unfinished_sequence_; }
+  const StoredSnapshot& get_snapshot() const { return snapshot_; }
   /// In sequence order.
   const std::vector<MessageHeader>& get_headers() const { return headers_; }
   /// Returns the record that `write_segment` returned.
@@ -51,6 +54,7 @@ class SegmentReader {
   std::string connection_name_;
   std::vector<StreamStart> streams_;
   std::uint64_t unfinished_sequence_ = 0;
+  StoredSnapshot snapshot_;
   std::vector<MessageHeader> headers_;
 };
 

@@ -289,9 +289,13 @@ MessageId ConnectionState::get_message_id(std::uint64_t sequence) const {
   return {next == streams_.begin() ? StreamId() : std::prev(next)->stream_id, sequence};
 }
 
-void ConnectionState::encode_streams_and_withdrawals(std::size_t max_count,
+void ConnectionState::encode_streams_and_withdrawals(std::uint64_t first_sequence,
+                                                     std::size_t max_count,
                                                      RecordEncoder& encoder) const {
-  for (const StreamStart& stream : select_last(streams_, max_count)) {
+  const auto later_count = static_cast<std::size_t>(
+      streams_.end() -
+      std::ranges::upper_bound(streams_, first_sequence, {}, &StreamStart::first_sequence));
+  for (const StreamStart& stream : select_last(streams_, std::min(max_count, later_count + 1))) {
     encoder.add_record(stream);
   }
   for (const Interval& sequences : select_last(cancelled_, max_count)) {
@@ -309,11 +313,14 @@ void ConnectionState::encode_position(RecordEncoder& encoder) const {
   // The empty range keeps `next_sequence_` if the last messages are lost.
   encoder.add_record(StoredSettlement{{next_sequence_, next_sequence_}});
   encoder.add_record(StoredLastTag{last_stored_tag_});
+  if (passed_tag_) {
+    encoder.add_record(StoredPassedTag{passed_tag_});
+  }
 }
 
 void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   encoder.add_record(StoredSettlement{{0, find_unfinished_sequence()}});
-  encode_streams_and_withdrawals(kMaxSummaryCount, encoder);
+  encode_streams_and_withdrawals(0, kMaxSummaryCount, encoder);
   if (receipt_store_id_) {
     encoder.add_record(StoredReceiptStoreId{*receipt_store_id_});
   }
@@ -321,6 +328,12 @@ void ConnectionState::encode_summary(RecordEncoder& encoder) const {
   if (!attach_state_.empty()) {
     encoder.add_record(StoredAttachState{attach_state_});
   }
+  encode_position(encoder);
+}
+
+void ConnectionState::encode_short_summary(RecordEncoder& encoder) const {
+  // Without the finished prefix, it needs no attach state.
+  encode_streams_and_withdrawals(find_unfinished_sequence(), kMaxSummaryCount, encoder);
   encode_position(encoder);
 }
 
@@ -349,7 +362,7 @@ void ConnectionState::encode_state(RecordEncoder& encoder) const {
   for (const Interval& sequences : settled_) {
     encoder.add_record(StoredSettlement{sequences});
   }
-  encode_streams_and_withdrawals(SIZE_MAX, encoder);
+  encode_streams_and_withdrawals(0, SIZE_MAX, encoder);
   const auto add_record = [&](const auto& record) { encoder.add_record(record); };
   std::ranges::for_each(std::views::values(outcomes_), add_record);
   std::ranges::for_each(std::views::values(segments_), add_record);
@@ -379,7 +392,8 @@ RecoveredConnection ConnectionState::export_connection() const {
                                 .pending_messages = stored.subtract(settled_).subtract(cancelled_),
                                 .cancellations = cancelled_,
                                 .damaged_ranges = damaged_ranges_,
-                                .member_list = member_list_};
+                                .member_list = member_list_,
+                                .passed_tag = passed_tag_};
   std::erase_if(recovered.streams,
                 [&](const StreamStart& start) { return start.first_sequence >= next_sequence_; });
   std::ranges::copy(std::views::values(outcomes_), std::back_inserter(recovered.outcomes));

@@ -17,6 +17,7 @@ class ConnectionState {
   void apply_record(const StoredCancellation& cancellation);
   void apply_record(const StoredCancelRequest& request);
   void apply_record(const StoredLastTag& last_tag) { last_stored_tag_ = last_tag.tag; }
+  void apply_record(const StoredPassedTag& passed_tag) { passed_tag_ = passed_tag.tag; }
   void apply_record(const StoredReceiptStoreId& store) { receipt_store_id_ = store.id; }
   void apply_record(const StoredAttachState& state) { attach_state_ = state.bytes; }
   void apply_record(const StoredMemberList& list) { member_list_ = list.bytes; }
@@ -60,6 +61,7 @@ class ConnectionState {
   }
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   std::optional<std::uint64_t> get_last_stored_tag() const { return last_stored_tag_; }
+  bool has_attach_state() const { return !attach_state_.empty(); }
   const std::vector<StreamStart>& get_streams() const { return streams_; }
   /// By the end of their sequences.
   const std::map<std::uint64_t, StoredSegment>& get_segments() const { return segments_; }
@@ -70,6 +72,7 @@ class ConnectionState {
 
   /// Returns the first sequence that is pending or has an unacknowledged outcome.
   std::uint64_t find_unfinished_sequence() const;
+  bool has_unfinished_messages() const { return find_unfinished_sequence() < next_sequence_; }
   /// Returns a sequence that has at least `live_count` live or future ones below it.
   std::uint64_t find_live_prefix_end(std::uint64_t live_count) const {
     return live_count + settled_.count_values() + cancelled_.count_values();
@@ -78,6 +81,8 @@ class ConnectionState {
   /// Adds a bounded part of the state, so that the loss of earlier commits changes no id, revives
   /// no withdrawn message, and leaves it known which messages are missing.
   void encode_summary(RecordEncoder& encoder) const;
+  /// Adds the part of that summary that names the unfinished messages.
+  void encode_short_summary(RecordEncoder& encoder) const;
   /// Adds the fingerprints of the residents from `first_sequence` on.
   void encode_resident_fingerprints(std::uint64_t first_sequence, RecordEncoder& encoder) const;
   void encode_state(RecordEncoder& encoder) const;
@@ -87,8 +92,10 @@ class ConnectionState {
 
  private:
   std::uint64_t find_first_message() const;
-  /// Adds up to `max_count` of the latest streams, and as many ranges of each kind of withdrawal.
-  void encode_streams_and_withdrawals(std::size_t max_count, RecordEncoder& encoder) const;
+  /// Adds up to `max_count` of the latest streams from that of `first_sequence` on, and as many
+  /// ranges of each kind of withdrawal.
+  void encode_streams_and_withdrawals(std::uint64_t first_sequence, std::size_t max_count,
+                                      RecordEncoder& encoder) const;
   void encode_position(RecordEncoder& encoder) const;
   void erase_residents(SequenceRange sequences);
   void erase_outcome(std::uint64_t sequence);
@@ -100,6 +107,7 @@ class ConnectionState {
   std::vector<StreamStart> streams_;
   std::uint64_t next_sequence_ = 0;
   std::optional<std::uint64_t> last_stored_tag_;
+  std::optional<std::uint64_t> passed_tag_;
   std::optional<UniqueId> receipt_store_id_;
   std::vector<std::byte> attach_state_;
   std::vector<std::byte> member_list_;

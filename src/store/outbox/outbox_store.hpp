@@ -96,6 +96,13 @@ struct StoredLastTag {
   std::optional<std::uint64_t> tag;
 };
 
+/// Of an urgent lane: the lowest tag that its messages have passed while a normal message with that
+/// tag had been refused, so that the application may still have to send it. Replaces the previous
+/// one.
+struct StoredPassedTag {
+  std::optional<std::uint64_t> tag;
+};
+
 /// The receipt store that the connection last attached to.
 struct StoredReceiptStoreId {
   UniqueId id;
@@ -154,7 +161,7 @@ struct OutboxRecord {
   std::variant<StreamStart, StoredMessage, StoredOutcome, StoredAcknowledgement, StoredCancellation,
                StoredLastTag, StoredReceiptStoreId, StoredAttachState, OutboxNames,
                StoredDamageReport, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-               StoredMemberList>
+               StoredMemberList, StoredPassedTag>
       change;
 };
 
@@ -189,6 +196,7 @@ struct RecoveredConnection {
   std::uint64_t unordered_end = 0;
   StoredBacklog backlog;
   std::vector<std::byte> member_list;
+  std::optional<std::uint64_t> passed_tag;
 };
 
 /// By connection name, what counts against `Outbox::max_size`: the charges of the pending messages

@@ -130,7 +130,7 @@ class MessageTest extends EndpointCase {
     }
     try (Sender sender = buildDurableSender().open()) {
       Group group = sender.connectGroup(options);
-      assertEquals(OptionalLong.of(20), group.getLastStoredTag());
+      assertEquals(OptionalLong.of(21), group.getLastStoredTag());
       assertEquals(OptionalLong.of(21), group.getLastHighPriorityTag());
     }
   }

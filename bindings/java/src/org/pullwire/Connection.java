@@ -45,6 +45,11 @@ public final class Connection extends Destination {
   }
 
   @Override
+  long getFirstConnectionPointer() {
+    return pointer;
+  }
+
+  @Override
   long getQueueIndex(SendOptions options) {
     return 0;
   }

@@ -91,6 +91,8 @@ public abstract class Destination {
 
   abstract long beginFlush();
 
+  abstract long getFirstConnectionPointer();
+
   /** Returns a number that is equal for normal messages that compete for the same space. */
   abstract long getQueueIndex(SendOptions options);
 
@@ -124,9 +126,17 @@ public abstract class Destination {
     }
     long index = options.priority() == Priority.HIGH ? HIGH_PRIORITY_INDEX : getQueueIndex(options);
     Lock queue = waitQueues.computeIfAbsent(index, key -> new ReentrantLock(true));
+    long connection = getFirstConnectionPointer();
     waiterCount.incrementAndGet();
     try {
-      if (queue.tryLock(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {
+      // Reserved tags get space in their own order, which the queue could contradict.
+      if (sender.handle.call(ignored -> Native.reserveTag(connection, options.tag()))) {
+        try {
+          result = retryUntilAccepted(submit, deadline);
+        } finally {
+          releaseTag(connection, options.tag());
+        }
+      } else if (queue.tryLock(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {
         try {
           result = retryUntilAccepted(submit, deadline);
         } finally {
@@ -140,6 +150,15 @@ public abstract class Destination {
       throw new PullwireException(ErrorCode.TIMEOUT, "timed out: the send buffer is full");
     }
     return result;
+  }
+
+  private void releaseTag(long connection, long tag) {
+    try {
+      sender.handle.run(ignored -> Native.releaseTag(connection, tag));
+    } catch (PullwireException closed) {
+      // A freed sender has no reservations, and the caller must still get its result.
+      return;
+    }
   }
 
   private <T> T retryUntilAccepted(Supplier<T> submit, Deadline deadline)

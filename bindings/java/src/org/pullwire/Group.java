@@ -28,10 +28,7 @@ public final class Group extends Destination {
     return connections;
   }
 
-  /**
-   * Returns the highest tag of normal priority that the outbox had when it was opened. Continue the
-   * messages of that priority after it.
-   */
+  /** Returns {@link RecoveredState#lastStoredTag} for the whole group. Continue after it. */
   public OptionalLong getLastStoredTag() {
     return lastStoredTag;
   }
@@ -54,6 +51,11 @@ public final class Group extends Destination {
   @Override
   long beginFlush() {
     return Native.beginGroupFlush(pointer);
+  }
+
+  @Override
+  long getFirstConnectionPointer() {
+    return connections.get(0).pointer;
   }
 
   @Override

@@ -82,6 +82,8 @@ final class Native {
   static native void freeFlush(long flush);
   static native byte[] sendOnConnection(
       long connection, byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions);
+  static native boolean reserveTag(long connection, long tag);
+  static native void releaseTag(long connection, long tag);
   static native void announceMessage(long connection, long size, long delay);
   static native void setInputBacklog(long connection, long messageCount, long byteCount, long age);
   static native int getConnectionIndex(long connection);

@@ -1,0 +1,161 @@
+// WaitingTags, and the methods of SenderRuntime that apply its TagOrder.
+#include "runtime/sender/waiting_tags.hpp"
+
+#include <fmt/core.h>
+
+#include "runtime/inherited_endpoint.hpp"
+#include "runtime/sender/sender_runtime.hpp"
+
+namespace pullwire {
+
+bool WaitingTags::reserve_tag(std::uint64_t tag) const {
+  return call_unless_inherited(*runtime_,
+                               [&] { return runtime_->reserve_tag(connection_index_, tag); });
+}
+
+void WaitingTags::release_tag(std::uint64_t tag) const {
+  call_unless_inherited(*runtime_, [&] { runtime_->release_tag(connection_index_, tag); });
+}
+
+bool SenderRuntime::reserve_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept {
+  const Result<bool> is_reserved = tag_order_.reserve_tag(connection_index, tag);
+  return is_reserved && *is_reserved;
+}
+
+void SenderRuntime::release_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept {
+  if (tag_order_.release_tag(connection_index, tag)) {
+    Lock lock(mutex_);
+    wake_blocked_tags();
+    notify_application(lock);
+  }
+}
+
+RecoveredTags SenderRuntime::collect_recovered_tags(std::uint32_t first_index,
+                                                    RecoveredTags tags) const {
+  for (std::uint32_t index = first_index; index < core_.count_connections(); ++index) {
+    const MessageLedger& ledger = core_.get_outbox().get_ledger(index);
+    const std::optional<std::uint64_t> tag = ledger.get_recovered_state().last_stored_tag;
+    if (ledger.get_priority() == Priority::normal) {
+      tags.last_normal_tag = std::max(tags.last_normal_tag, tag);
+    } else if (tag >= tags.last_high_tag) {
+      tags.last_high_tag = tag;
+      tags.passed_tag = ledger.get_recovered_passed_tag();
+    }
+  }
+  return tags;
+}
+
+Result<MessageId> SenderRuntime::send_in_tag_order(std::uint32_t connection_index,
+                                                   const SendOptions& options,
+                                                   const std::function<Result<MessageId>()>& send) {
+  const Result<bool> is_reserved = tag_order_.reserve_tag(connection_index, options.tag);
+  if (!is_reserved || !*is_reserved) {
+    return is_reserved ? send() : is_reserved.error();
+  }
+  Result<MessageId> id = MessageId();
+  try {
+    id = send();
+  } catch (const std::bad_alloc&) {
+    release_tag(connection_index, options.tag);
+    throw;
+  }
+  const bool has_timed_out = !id && id.error().code == ErrorCode::timeout;
+  if (options.priority == Priority::normal &&
+      (has_timed_out || (!id && id.error().code == ErrorCode::would_block))) {
+    tag_order_.mark_refused(connection_index, options.tag);
+  }
+  if (has_timed_out) {
+    retain_tag(connection_index, options.tag);
+  } else {
+    release_tag(connection_index, options.tag);
+  }
+  return id;
+}
+
+void SenderRuntime::retain_tag(std::uint32_t connection_index, std::uint64_t tag) noexcept {
+  const std::lock_guard lock(mutex_);
+  const Instant expiry_time = read_clock() + get_turn_retention_time();
+  tag_order_.retain_tag(connection_index, tag, expiry_time);
+  tag_expiry_time_ = std::min(tag_expiry_time_, expiry_time);
+  if (state_ == State::open) {
+    poll_time_ = std::min(poll_time_, expiry_time);
+    advance_timer();
+  }
+}
+
+void SenderRuntime::release_expired_tags(Instant now) {
+  if (now >= tag_expiry_time_) {
+    tag_expiry_time_ = tag_order_.release_expired_tags(now);
+    wake_blocked_tags();
+  }
+  poll_time_ = std::min(poll_time_, tag_expiry_time_);
+}
+
+Status SenderRuntime::wait_for_lower_tags(Lock& lock, const Destination& destination,
+                                          std::optional<Instant> deadline) {
+  const auto find_blocking_tag = [&] {
+    return tag_order_.find_blocking_tag(destination.origin_index, destination.tag);
+  };
+  std::optional<std::uint64_t> tag = find_blocking_tag();
+  if (tag) {
+    // The call with the lower tag may be behind this one in the queue for space.
+    end_other_turns(destination);
+    end_turn(destination.connection_index);
+  }
+  for (; tag && state_ == State::open; tag = find_blocking_tag()) {
+    if (!deadline || read_clock() >= *deadline) {
+      connections_[destination.connection_index].waits_for_tag |= !deadline;
+      return Error{deadline ? ErrorCode::timeout : ErrorCode::would_block,
+                   fmt::format("{}tag {} waits for the message with the lower tag {}",
+                               deadline ? "timed out: " : "", destination.tag, *tag)};
+    }
+    progress_condition_.wait_until(lock, *deadline);
+  }
+  return {};
+}
+
+void SenderRuntime::forget_unstored_tags() {
+  std::optional<std::uint64_t> tag;
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    tag = std::max(tag, core_.get_outbox().get_ledger(index).get_last_stored_tag());
+  }
+  tag_order_.forget_unstored_tags(tag.value_or(0));
+}
+
+void SenderRuntime::wake_blocked_tags() {
+  if (!tag_order_.take_blocked_flag()) {
+    return;
+  }
+  progress_condition_.notify_all();
+  for (ConnectionState& connection : connections_) {
+    if (std::exchange(connection.waits_for_tag, false)) {
+      connection.expects_writable = true;
+      publish_event({.kind = EventKind::writable,
+                     .peer_name = connection.name,
+                     .priority = connection.priority});
+    }
+  }
+}
+
+Result<MessageId> SenderRuntime::accept_message(Instant now, const Destination& destination,
+                                                SharedPayload payload, const SendOptions& options,
+                                                std::uint32_t saved_size) {
+  const auto passed_tag =
+      tag_order_.accept_tag(destination.origin_index, options.tag, options.priority);
+  const auto lane_index = core_.find_urgent_lane(destination.origin_index);
+  MessageLedger* lane = lane_index ? &core_.get_outbox().get_ledger(*lane_index) : nullptr;
+  // A crash may keep any prefix of the records, so the tag is set early, and raised or cleared
+  // late.
+  if (lane != nullptr && !lane->get_passed_tag()) {
+    lane->store_passed_tag(now, passed_tag);
+  }
+  auto id = core_.submit_message(now, destination.connection_index, std::move(payload), options,
+                                 saved_size);
+  if (lane != nullptr) {
+    lane->store_passed_tag(now, passed_tag);
+  }
+  wake_blocked_tags();
+  return id;
+}
+
+}  // namespace pullwire
