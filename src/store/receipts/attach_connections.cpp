@@ -415,8 +415,7 @@ bool needs_contest(const AttachOperation& operation, const ConnectionRow& row,
                    std::uint64_t incarnation) {
   return row.instance_id != operation.request.instance_id && !row.drained_sequences &&
          operation.own_ownership != row.ownership && !operation.is_only_receiver &&
-         row.ownership.incarnation == incarnation &&
-         (!row.contest_mark || row.contest_mark != operation.expired_contest_mark);
+         row.ownership.incarnation == incarnation;
 }
 
 UniqueId mark_contest(const AttachOperation& operation, CachedRow& cached) {
@@ -430,6 +429,28 @@ UniqueId mark_contest(const AttachOperation& operation, CachedRow& cached) {
   }
   cached.change_content<ConnectionRow>().contest_mark = mark;
   return mark;
+}
+
+/// Marks each row whose owner may still be running. Returns one mark for all of them, which changes
+/// if any owner refutes its own, or nothing if the attach may proceed.
+std::optional<UniqueId> contest_owners(const AttachOperation& operation, const AttachRows& rows,
+                                       std::uint64_t incarnation) {
+  std::vector<CachedRow*> connections{rows.connection};
+  std::ranges::transform(rows.former_connections, std::back_inserter(connections),
+                         &FormerConnection::connection);
+  std::optional<UniqueId> combined_mark;
+  for (CachedRow* cached : connections) {
+    const auto* row = cached->find_content<ConnectionRow>();
+    if (row != nullptr && needs_contest(operation, *row, incarnation)) {
+      UniqueId mark = combined_mark.value_or(UniqueId());
+      // Two marks of one transaction may be equal.
+      std::ranges::rotate(mark.bytes, mark.bytes.begin() + 1);
+      std::ranges::transform(mark.bytes, mark_contest(operation, *cached).bytes, mark.bytes.begin(),
+                             std::bit_xor());
+      combined_mark = mark;
+    }
+  }
+  return combined_mark != operation.expired_contest_mark ? combined_mark : std::nullopt;
 }
 
 void take_ownership(const AttachOperation& operation, std::uint64_t incarnation, ConnectionRow& row,
@@ -948,16 +969,9 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       stored->attach_number >= request.attach_number && stored->attach_id != operation.random_id) {
     return Error{ErrorCode::superseded, kNewerAttachText};
   }
-  if (stored != nullptr && needs_contest(operation, *stored, incarnation)) {
-    result.contest_mark = mark_contest(operation, *rows.connection);
+  result.contest_mark = contest_owners(operation, rows, incarnation);
+  if (result.contest_mark) {
     return result;
-  }
-  for (const FormerConnection& former : rows.former_connections) {
-    const auto* former_row = former.connection->find_content<ConnectionRow>();
-    if (former_row != nullptr && needs_contest(operation, *former_row, incarnation)) {
-      result.contest_mark = mark_contest(operation, *former.connection);
-      return result;
-    }
   }
   result.is_first_owner =
       stored == nullptr && std::ranges::all_of(rows.listed_streams, [](const CachedStream& stream) {
