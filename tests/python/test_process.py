@@ -164,7 +164,8 @@ other.poll_completions(0.1)
     def test_wheel_is_typed_and_importable(self) -> None:
         shutil.copytree(SOURCE_DIRECTORY / "bindings/python", self.directory / "source")
         options = ["--no-build-isolation", "--no-index", "--no-cache-dir"]
-        self.run_program(sys.executable, "-m", "pip", "wheel", *options, "./source")
+        # It compiles the extension, which on a busy host takes longer than any other program.
+        self.run_program(sys.executable, "-m", "pip", "wheel", *options, "./source", timeout=None)
         [wheel] = self.directory.glob(f"pullwire-{pullwire.__version__}-cp*.whl")
         with zipfile.ZipFile(wheel) as archive:
             self.assertLess({"pullwire/py.typed", "pullwire/_native.pyi"}, set(archive.namelist()))

@@ -43,6 +43,14 @@ class ConsumerTest : public ::testing::Test {
     consumer_ = require_value(backend_.open_consumer(std::move(options)));
   }
 
+  /// For callbacks that refer to locals of the test. The result closes the consumer before those
+  /// are destroyed, also after a timeout.
+  [[nodiscard]] auto open_scoped_consumer(ConsumerOptions options) {
+    open_consumer(std::move(options));
+    const auto close_consumer = [](ConsumerTest* test) { test->consumer_.reset(); };
+    return std::unique_ptr<ConsumerTest, decltype(close_consumer)>(this);
+  }
+
   /// Opens the consumer, and returns while `apply` is blocked in a message with tag 0 and the
   /// consumer has received the messages with `tags`. Clearing `is_blocked_` lets it continue.
   void queue_batch(ConsumerOptions options, const std::vector<std::uint64_t>& tags) {
@@ -51,13 +59,16 @@ class ConsumerTest : public ::testing::Test {
       if (messages.front()->tag() != 0) {
         return apply(transaction, messages);
       }
-      blocked_message_ = messages.front();
       is_blocked_ = messages.front()->delivery_count() == 1;
-      wait_until([this] { return !is_blocked_; });
+      wait_until([&] {
+        is_blocked_message_cancelled_ = messages.front()->is_cancelled();
+        is_blocked_message_revoked_ = messages.front()->is_revoked();
+        return !is_blocked_;
+      });
       return Status();
     };
     open_consumer(std::move(options));
-    send_message(connection_, 0);
+    message_ids_[0] = send_message(connection_, 0);
     wait_until([this] { return is_blocked_.load(); });
     const auto get_held_bytes = [this] {
       return consumer_->get_receiver().get_statistics().unconsumed_bytes;
@@ -90,8 +101,9 @@ class ConsumerTest : public ::testing::Test {
   std::atomic<std::uint64_t> failed_tag_ = 0;
   std::atomic<int> failure_count_ = 0;
   std::atomic<bool> is_blocked_ = false;
-  /// Valid while `is_blocked_` is set.
-  const Message* blocked_message_ = nullptr;
+  /// The state of the message with tag 0, as the blocked `apply` of `queue_batch` last saw it.
+  std::atomic<bool> is_blocked_message_cancelled_ = false;
+  std::atomic<bool> is_blocked_message_revoked_ = false;
   /// By tag.
   std::map<std::uint64_t, MessageId> message_ids_;
   std::optional<Consumer> consumer_;

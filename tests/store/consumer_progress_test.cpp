@@ -311,8 +311,8 @@ TEST_F(ConsumerProgress, ACancellationBehindASlowApplyDelaysNoOtherSendersWrite)
   Connection connection = connect_sender(other, {get_private_address()});
   queue_batch({.receiver = {.io_threads = 1}, .apply = insert_messages}, {1});
   wait_for_event(other, EventKind::connected);
-  ASSERT_THAT(sender_.cancel(blocked_message_->id()), IsOk());
-  wait_until([this] { return blocked_message_->is_cancelled(); });
+  ASSERT_THAT(sender_.cancel(message_ids_[0]), IsOk());
+  wait_until([this] { return is_blocked_message_cancelled_.load(); });
   const SendOptions expired{.tag = 2, .expires_at = std::chrono::system_clock::now() - 1s};
   require_value(connection.send(make_payload(2, 100), expired));
   EXPECT_EQ(collect_completions(other, 1).front().outcome(), Outcome::not_delivered);

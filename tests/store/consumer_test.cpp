@@ -44,15 +44,16 @@ TYPED_TEST(ConsumerTest, AForkedChildLeavesItsParentsConsumerAlone) {
 
 TYPED_TEST(ConsumerTest, RandomFailuresKeepTheOrderAndApplyEachMessageOnce) {
   std::atomic<std::uint64_t> call_count = 0;
-  this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) -> Status {
-                         require_success(insert_messages(transaction, messages));
-                         require_value(transaction.query("SELECT 1"));
-                         if (std::mt19937_64(++call_count)() % 3 == 0) {
-                           throw std::runtime_error("injected");
-                         }
-                         return {};
-                       },
-                       .max_batch_size = 8});
+  const auto consumer = this->open_scoped_consumer(
+      {.apply = [&](sql::Transaction& transaction, Messages messages) -> Status {
+         require_success(insert_messages(transaction, messages));
+         require_value(transaction.query("SELECT 1"));
+         if (std::mt19937_64(++call_count)() % 3 == 0) {
+           throw std::runtime_error("injected");
+         }
+         return {};
+       },
+       .max_batch_size = 8});
   for (std::uint64_t tag = 0; tag < 300; ++tag) {
     send_message(this->connection_, tag);
   }
@@ -137,17 +138,52 @@ TYPED_TEST(ConsumerTest, OnlyTheCommittedReplyArrives) {
 
 TYPED_TEST(ConsumerTest, ValuesKeepTheirTypes) {
   std::vector<sql::Row> rows;
-  this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    rows =
-        require_value(transaction.query("SELECT $1, $2, $3, $4, CAST($5 AS BIGINT), -2", UINT64_MAX,
-                                        -0.5, "it's", messages.front()->payload(), sql::Value()));
-    return Status();
-  }});
+  const auto consumer =
+      this->open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        rows = require_value(transaction.query("SELECT $1, $2, $3, $4, CAST($5 AS BIGINT), -2",
+                                               UINT64_MAX, -0.5, "it's",
+                                               messages.front()->payload(), sql::Value()));
+        return Status();
+      }});
   send_message(this->connection_, 1, 0);
   expect_delivered(this->sender_, 1);
   this->consumer_.reset();
   const sql::Row expected{std::int64_t{-1}, -0.5, "it's", sql::Blob(), {}, std::int64_t{-2}};
   EXPECT_THAT(rows, ::testing::ElementsAre(expected));
+}
+
+TYPED_TEST(ConsumerTest, ItsOwnCallbacksCannotCloseIt) {
+  std::atomic<bool> is_open = false;
+  std::array<std::atomic<bool>, 3> refusals{};
+  const auto try_close = [&](std::size_t index) {
+    wait_until([&] { return is_open.load(); });
+    const Status status = this->consumer_->close(0s);
+    refusals.at(index) = !status && status.error().code == ErrorCode::invalid_argument;
+  };
+  std::atomic<bool> has_handled_event = false;
+  const auto consumer = this->open_scoped_consumer(
+      {.apply = [&](sql::Transaction& /*transaction*/, Messages messages) -> Status {
+         if (messages.front()->delivery_count() > 1) {
+           return {};
+         }
+         try_close(0);
+         return Error{ErrorCode::storage, "injected"};
+       },
+       .handle_event =
+           [&](Receiver& /*receiver*/, const Event& /*event*/) {
+             if (!has_handled_event) {
+               try_close(1);
+               has_handled_event = true;
+             }
+           },
+       .handle_failure = [&](const Message& /*message*/,
+                             const Error& /*error*/) { try_close(2); }});
+  is_open = true;
+  send_message(this->connection_, 1);
+  expect_delivered(this->sender_, 1);
+  wait_until([&] { return has_handled_event.load(); });
+  EXPECT_TRUE(refusals[0] && refusals[1] && refusals[2]);
+  EXPECT_THAT(this->consumer_->close(kTestTimeout), IsOk());
 }
 
 TYPED_TEST(ConsumerTest, RefusesBadOptions) {

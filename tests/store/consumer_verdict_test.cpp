@@ -58,17 +58,19 @@ TYPED_TEST(ConsumerVerdict, NoRejectionRestsOnAnEarlierMessageThatNeverCommits) 
 TYPED_TEST(ConsumerVerdict, AnApplyFunctionThatEndsItsTransactionCommitsNoRow) {
   const std::vector<std::vector<const char*>> endings{
       {"COMMIT"}, {"ROLLBACK"}, {"ROLLBACK", "BEGIN"}, {"COMMIT", "BEGIN"}};
-  this->open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    require_success(insert_messages(transaction, messages));
-    if (const std::size_t index = messages.front()->delivery_count() - 1; index < endings.size()) {
-      for (const char* text : endings[index]) {
-        transaction.execute(text);
-      }
-      require_success(insert_messages(transaction, messages));
-      std::ignore = transaction.query("SELECT 1");
-    }
-    return Status();
-  }});
+  const auto consumer =
+      this->open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        require_success(insert_messages(transaction, messages));
+        if (const std::size_t index = messages.front()->delivery_count() - 1;
+            index < endings.size()) {
+          for (const char* text : endings[index]) {
+            transaction.execute(text);
+          }
+          require_success(insert_messages(transaction, messages));
+          std::ignore = transaction.query("SELECT 1");
+        }
+        return Status();
+      }});
   send_message(this->connection_, 1);
   expect_delivered(this->sender_, 1);
   EXPECT_EQ(this->failure_count_, 4);
@@ -309,8 +311,8 @@ TEST_F(PostgresVerdict, AQueuedMessageThatIsCancelledIsNotApplied) {
   queue_batch({.apply = insert_messages}, {1, 2, 3});
   // The blocked message shows when the cancellations have arrived.
   ASSERT_THAT(sender_.cancel(message_ids_[2]), IsOk());
-  ASSERT_THAT(sender_.cancel(blocked_message_->id()), IsOk());
-  wait_until([&] { return blocked_message_->is_cancelled(); });
+  ASSERT_THAT(sender_.cancel(message_ids_[0]), IsOk());
+  wait_until([&] { return is_blocked_message_cancelled_.load(); });
   // This call waits for the I/O thread, which may be between the two.
   std::ignore = consumer_->get_receiver().get_statistics();
   is_blocked_ = false;
@@ -327,7 +329,7 @@ TEST_F(PostgresVerdict, TheQueuedMessagesOfARefusedSenderAreNotApplied) {
       {1, 2, 3});
   *is_allowed = false;
   consumer_->get_receiver().disconnect_sender(kSenderName);
-  wait_until([&] { return blocked_message_->is_revoked(); });
+  wait_until([&] { return is_blocked_message_revoked_.load(); });
   is_blocked_ = false;
   ASSERT_THAT(consumer_->close(kTestTimeout), IsOk());
   EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "0");

@@ -48,15 +48,6 @@ class DriverConsumer : public ConsumerTest<Backend> {
     wait_until([this] { return this->is_blocked_.load(); });
   }
 
-  void set_standby_names(const std::string& names) {
-    ASSERT_TRUE(this->backend_.execute_sql(
-        ("ALTER SYSTEM SET synchronous_standby_names = '" + names + "'").c_str()));
-    this->query_value("SELECT pg_reload_conf()");
-    wait_until([&] { return this->query_value("SHOW synchronous_standby_names") == names; });
-    // The checkpointer applies the setting, which it does before its next checkpoint.
-    ASSERT_TRUE(this->backend_.execute_sql("CHECKPOINT"));
-  }
-
   /// Returns a process that streams and syncs the WAL, as a replica with that name does.
   ChildProcess start_replica(const std::string& name) {
     const PostgresServer& server = this->backend_.server;
@@ -158,7 +149,7 @@ TYPED_TEST(DriverConsumer, ASavepointUndoesOnlyTheStatementsOfApply) {
 
 TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirmed) {
   this->open_blocking_consumer();
-  this->set_standby_names("absent");
+  this->backend_.server.set_standby_names("absent");
   this->is_blocked_ = false;
   wait_until([&] {
     return this->query_value(R"(
@@ -167,16 +158,16 @@ TYPED_TEST(DriverConsumer, ACommitWhoseWaitForTheReplicaIsCancelledIsNotConfirme
   });
   wait_until([&] { return this->list_tags() == "{1}"; });
   EXPECT_TRUE(this->sender_.poll_completions(500ms).empty());
-  this->set_standby_names("");
+  this->backend_.server.set_standby_names("");
   expect_delivered(this->sender_, 1);
   EXPECT_EQ(this->list_tags(), "{1}");
 }
 
 TYPED_TEST(DriverConsumer, NoNumberOfCancellationsReplacesAReplica) {
   const ChildProcess first = this->start_replica("a");
-  this->set_standby_names("a");
+  this->backend_.server.set_standby_names("a");
   this->open_blocking_consumer();
-  this->set_standby_names("ANY 2 (a, b)");
+  this->backend_.server.set_standby_names("ANY 2 (a, b)");
   this->is_blocked_ = false;
   const auto cancel_waits = [this] {
     this->query_value(
@@ -194,7 +185,7 @@ TYPED_TEST(DriverConsumer, NoNumberOfCancellationsReplacesAReplica) {
   expect_delivered(this->sender_, 1);
   EXPECT_EQ(this->list_tags(), "{1}");
   // The consumer closes after the replicas have ended.
-  this->set_standby_names("");
+  this->backend_.server.set_standby_names("");
 }
 
 using DriverWithoutWarnings = DriverConsumer<DatabaseSqlBackend>;
@@ -204,7 +195,7 @@ TEST_F(DriverWithoutWarnings, ASynchronousReplicaNeedsThePrivilegeToSeeIt) {
       backend_.execute_sql("CREATE ROLE member LOGIN; GRANT ALL ON SCHEMA public TO member"));
   driver_.options.connection_string += " user=member";
   const ChildProcess replica = start_replica("a");
-  set_standby_names("a");
+  backend_.server.set_standby_names("a");
   const auto open_with_schema = [this] {
     return driver_.open_consumer({.receiver = {.credentials = issue_credentials("member"),
                                                .listen = {get_private_address()}},

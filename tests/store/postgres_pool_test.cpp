@@ -55,6 +55,44 @@ TEST_F(PostgresPool, ACallerWaitsForAConnectionIfTheServerRefusesAnother) {
   EXPECT_THAT(attach.get(), IsOk());
 }
 
+TEST_F(PostgresPool, AWaitForConnectionsThatWorkOutlastsTheStatementTimeout) {
+  store_ = require_value(postgres::open_receipt_store(
+      {.connection_string = backend_.server.get_connection_string(), .statement_timeout = 2s}));
+  TestConnection connection;
+  connection.attach(*store_);
+  auto first = require_value(store_->begin_transaction(TransactionKind::write));
+  const auto second = require_value(store_->begin_transaction(TransactionKind::write));
+  auto write = std::async(std::launch::async, [&] {
+    return try_write(*store_, connection.make_write({{0, 1}}));
+  });
+  EXPECT_EQ(write.wait_for(2500ms), std::future_status::timeout);
+  first.reset();
+  EXPECT_THAT(write.get(), IsOk());
+}
+
+TEST_F(PostgresPool, ConcurrentTakeoversLeaveOneOfTwoConnectionsForTheTermination) {
+  std::array connections{TestConnection("first"), TestConnection("second")};
+  for (TestConnection& connection : connections) {
+    connection.attach(*store_);
+  }
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    CREATE ROLE owner LOGIN;
+    CREATE ROLE aggregator LOGIN CONNECTION LIMIT 2 IN ROLE pg_signal_backend;
+    GRANT ALL ON ALL TABLES IN SCHEMA public TO aggregator, owner)"));
+  const std::string connection_string = backend_.server.get_connection_string();
+  const std::unique_ptr<PGconn, decltype(&PQfinish)> owner(
+      PQconnectdb((connection_string + " user=owner").c_str()), PQfinish);
+  PQclear(PQexec(owner.get(), "BEGIN"));
+  require_value(postgres::claim_receipts(
+      owner.get(), std::vector{make_claim(connections[0], 0), make_claim(connections[1], 0)}));
+  store_ = require_value(
+      postgres::open_receipt_store({.connection_string = connection_string + " user=aggregator",
+                                    .statement_timeout = kTestTimeout}));
+  auto first = std::async(std::launch::async, [&] { return connections[0].try_attach(*store_); });
+  EXPECT_THAT(connections[1].try_attach(*store_), IsOk());
+  EXPECT_THAT(first.get(), IsOk());
+}
+
 TEST_F(PostgresPool, AnIdleConnectionThatTheServerClosedIsReplacedWithoutAnError) {
   TestConnection connection;
   connection.attach(*store_);
@@ -67,11 +105,7 @@ TEST_F(PostgresPool, AnIdleConnectionThatTheServerClosedIsReplacedWithoutAnError
 TEST_F(PostgresPool, CommitsThatTimeOutWithoutTheirReplicaLeaveNoSessionsBehind) {
   store_ = require_value(postgres::open_receipt_store(
       {.connection_string = backend_.server.get_connection_string(), .statement_timeout = 1s}));
-  ASSERT_TRUE(backend_.execute_sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'"));
-  backend_.query_value("SELECT pg_reload_conf()");
-  wait_until([&] { return backend_.query_value("SHOW synchronous_standby_names") == "absent"; });
-  // The checkpointer applies the setting, which it does before its next checkpoint.
-  ASSERT_TRUE(backend_.execute_sql("CHECKPOINT"));
+  backend_.server.set_standby_names("absent");
   for (int index = 0; index < 4; ++index) {
     EXPECT_THAT(TestConnection(fmt::format("gateway-{}", index)).try_attach(*store_),
                 fails_with(ErrorCode::storage, "timeout"));
@@ -108,10 +142,11 @@ TEST_F(PostgresConsumerPool, AWorkerGetsAConnectionAlthoughTheStoreHadAllOfThem)
 
 TEST_F(PostgresConsumerPool, AWorkerReplacesItsClosedConnectionWithoutAWarning) {
   std::atomic<std::int64_t> process_id = 0;
-  open_consumer({.apply = [&](sql::Transaction& transaction, Messages /*messages*/) {
-    process_id = PQbackendPID(static_cast<PGconn*>(*transaction.get_native_handle()));
-    return Status();
-  }});
+  const auto consumer =
+      open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages /*messages*/) {
+        process_id = PQbackendPID(static_cast<PGconn*>(*transaction.get_native_handle()));
+        return Status();
+      }});
   send_message(connection_, 1);
   expect_delivered(sender_, 1);
   query_value(fmt::format("SELECT pg_terminate_backend({}, 60000)", process_id.load()).c_str());

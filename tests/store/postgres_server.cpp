@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <memory>
 #include <stdexcept>
 #include <thread>
 
@@ -21,6 +22,45 @@ void wait_until_ready(ChildProcess& process, const std::string& connection_strin
     }
     std::this_thread::sleep_for(std::chrono::milliseconds(10));
   }
+}
+
+using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
+
+/// Returns whether `text` has returned a row.
+bool run_query(const ConnectionHandle& connection, const std::string& text) {
+  const std::unique_ptr<PGresult, decltype(&PQclear)> result(PQexec(connection.get(), text.c_str()),
+                                                             PQclear);
+  const ExecStatusType status = PQresultStatus(result.get());
+  if (status != PGRES_COMMAND_OK && status != PGRES_TUPLES_OK) {
+    throw std::runtime_error(text + ": " + PQerrorMessage(connection.get()));
+  }
+  return PQntuples(result.get()) > 0;
+}
+
+void reload_standby_names(const ConnectionHandle& connection, const std::string& names) {
+  run_query(connection, "ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+  run_query(connection, "SELECT pg_reload_conf()");
+  while (!run_query(
+      connection, "SELECT WHERE current_setting('synchronous_standby_names') = '" + names + "'")) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
+}
+
+/// Returns whether a commit in a new session waits for a replica.
+bool probe_replica_wait(const ConnectionHandle& connection, const std::string& connection_string) {
+  const ConnectionHandle probe(PQconnectdb(connection_string.c_str()), PQfinish);
+  run_query(probe, "SET synchronous_commit = on");
+  PQsendQuery(probe.get(), "SELECT pg_logical_emit_message(true, 'probe', '')");
+  const std::string termination =
+      "SELECT pg_terminate_backend(pid, 60000) FROM pg_stat_activity "
+      "WHERE wait_event = 'SyncRep' AND pid = " +
+      std::to_string(PQbackendPID(probe.get()));
+  while (PQconsumeInput(probe.get()) == 1 && PQisBusy(probe.get()) == 1) {
+    if (run_query(connection, termination)) {
+      return true;
+    }
+  }
+  return false;
 }
 
 }  // namespace
@@ -74,6 +114,19 @@ std::string PostgresServer::start_pooler(const std::string& pool_mode) {
   std::string pooled = get_connection_string() + " port=6432";
   wait_until_ready(*pooler_, pooled);
   return pooled;
+}
+
+void PostgresServer::set_standby_names(const std::string& names) const {
+  const ConnectionHandle connection(PQconnectdb(get_connection_string().c_str()), PQfinish);
+  // The checkpointer makes commits wait some time after a reload, which only a commit can show.
+  if (!names.empty()) {
+    reload_standby_names(connection, "absent");
+    while (!probe_replica_wait(connection, get_connection_string())) {
+    }
+  }
+  reload_standby_names(connection, names);
+  // The server accepts a connection only after it has passed the reload on to all processes.
+  PQping(get_connection_string().c_str());
 }
 
 void PostgresServer::stop_server() {

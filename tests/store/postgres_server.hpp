@@ -31,6 +31,9 @@ class PostgresServer {
   void stop_server();
   /// Starts PgBouncer in front of it, and returns that connection string.
   std::string start_pooler(const std::string& pool_mode = "session");
+  /// Sets synchronous_standby_names. Unless `names` is empty, it returns when commits wait for
+  /// them.
+  void set_standby_names(const std::string& names) const;
 
  private:
   TemporaryDirectory directory_;

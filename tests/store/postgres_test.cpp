@@ -37,16 +37,6 @@ class PostgresStore : public StoreTest<PostgresBackend> {
     return handle;
   }
 
-  /// From then on, commits wait for a replica that does not exist.
-  void set_standby_names(const std::string& names) const {
-    ASSERT_TRUE(backend_.execute_sql(
-        fmt::format("ALTER SYSTEM SET synchronous_standby_names = '{}'", names).c_str()));
-    backend_.query_value("SELECT pg_reload_conf()");
-    wait_until([&] { return backend_.query_value("SHOW synchronous_standby_names") == names; });
-    // The checkpointer applies the setting, which it does before its next checkpoint.
-    ASSERT_TRUE(backend_.execute_sql("CHECKPOINT"));
-  }
-
   /// Returns the id of a server process that waits for the replica, unless it is `other_id`.
   std::string wait_for_replica_waiter(const std::string& other_id = "0") const {
     const std::string query = fmt::format(
@@ -274,7 +264,7 @@ TEST_F(PostgresStore, AForkedChildDoesNotKeepATransactionOpen) {
 
 TEST_F(PostgresStore, AVerdictThatLacksItsSynchronousReplicaIsNotReported) {
   open_store(connection_string_);
-  set_standby_names("absent");
+  backend_.server.set_standby_names("absent");
   const ConnectionHandle owner = pause_in_claim(connection_);
   ASSERT_EQ(PQsendQuery(owner.get(), "COMMIT"), 1);
   const std::string owner_id = wait_for_replica_waiter();
@@ -286,7 +276,7 @@ TEST_F(PostgresStore, AVerdictThatLacksItsSynchronousReplicaIsNotReported) {
   EXPECT_THAT(takeover.get(), fails_with(ErrorCode::storage, "synchronous replication"));
   auto retry = std::async([&] { return connection_.read_outcomes(*store_); });
   wait_for_replica_waiter(successor_id);
-  set_standby_names("");
+  backend_.server.set_standby_names("");
   EXPECT_EQ(retry.get(), "0-1 consumed");
 }
 

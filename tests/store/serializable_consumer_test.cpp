@@ -68,14 +68,15 @@ TEST_F(SerializableConsumer, TheStoresReadsDoNotFailAnApplyWhoseInputWasUpdated)
 // A pooler may have no other connection left for it.
 TEST_F(SerializableConsumer, AWorkerNeedsOnlyItsOwnConnection) {
   std::atomic<std::int64_t> process_id = 0;
-  open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    process_id =
-        std::get<std::int64_t>(require_value(transaction.query("SELECT pg_backend_pid()"))[0][0]);
-    is_blocked_ = true;
-    wait_until([this] { return !is_blocked_; });
-    transaction.set_reply(*messages.front(), "reference");
-    return insert_messages(transaction, messages);
-  }});
+  const auto consumer =
+      open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        process_id = std::get<std::int64_t>(
+            require_value(transaction.query("SELECT pg_backend_pid()"))[0][0]);
+        is_blocked_ = true;
+        wait_until([this] { return !is_blocked_; });
+        transaction.set_reply(*messages.front(), "reference");
+        return insert_messages(transaction, messages);
+      }});
   send_message(connection_, 1);
   wait_until([this] { return is_blocked_.load(); });
   ASSERT_TRUE(backend_.execute_sql("ALTER ROLE test NOLOGIN"));

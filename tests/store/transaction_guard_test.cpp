@@ -45,20 +45,21 @@ TEST_F(TransactionGuard, AnEndingCommitsNoRowBehindATransactionPooler) {
   backend_.store_options.connection_string = backend_.server.start_pooler("transaction");
   const std::unique_ptr<PGconn, decltype(&PQfinish)> other_client(
       PQconnectdb(backend_.store_options.connection_string.c_str()), PQfinish);
-  open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    const std::size_t index = messages.front()->delivery_count() - 1;
-    if (index >= endings.size()) {
-      return insert_messages(transaction, messages);
-    }
-    std::ignore = transaction.query(endings[index]);
-    // The pooler gives this client the session that it has released last.
-    PQclear(PQexec(other_client.get(), "BEGIN; DELETE FROM ledger WHERE false"));
-    EXPECT_EQ(PQtransactionStatus(other_client.get()), PQTRANS_INTRANS) << "it is read-only";
-    require_success(insert_messages(transaction, messages));
-    std::ignore = transaction.query("SELECT 1");
-    PQclear(PQexec(other_client.get(), "COMMIT"));
-    return Status();
-  }});
+  const auto consumer =
+      open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        const std::size_t index = messages.front()->delivery_count() - 1;
+        if (index >= endings.size()) {
+          return insert_messages(transaction, messages);
+        }
+        std::ignore = transaction.query(endings[index]);
+        // The pooler gives this client the session that it has released last.
+        PQclear(PQexec(other_client.get(), "BEGIN; DELETE FROM ledger WHERE false"));
+        EXPECT_EQ(PQtransactionStatus(other_client.get()), PQTRANS_INTRANS) << "it is read-only";
+        require_success(insert_messages(transaction, messages));
+        std::ignore = transaction.query("SELECT 1");
+        PQclear(PQexec(other_client.get(), "COMMIT"));
+        return Status();
+      }});
   expect_one_row_after_failures(endings.size());
 }
 
@@ -66,15 +67,17 @@ TEST_F(TransactionGuard, AnEndingCommitsNoRowBehindATransactionPooler) {
 TEST_F(TransactionGuard, AnEndingThroughTheNativeHandleCommitsNoRow) {
   const std::vector<const char*> endings{"COMMIT", "ROLLBACK", "ROLLBACK; BEGIN",
                                          "ROLLBACK AND CHAIN", "COMMIT AND CHAIN"};
-  open_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
-    require_success(insert_messages(transaction, messages));
-    if (const std::size_t index = messages.front()->delivery_count() - 1; index < endings.size()) {
-      auto* handle = static_cast<PGconn*>(require_value(transaction.get_native_handle()));
-      PQclear(PQexec(handle, endings[index]));
-      PQclear(PQexec(handle, "INSERT INTO ledger (tag) VALUES (0)"));
-    }
-    return Status();
-  }});
+  const auto consumer =
+      open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        require_success(insert_messages(transaction, messages));
+        if (const std::size_t index = messages.front()->delivery_count() - 1;
+            index < endings.size()) {
+          auto* handle = static_cast<PGconn*>(require_value(transaction.get_native_handle()));
+          PQclear(PQexec(handle, endings[index]));
+          PQclear(PQexec(handle, "INSERT INTO ledger (tag) VALUES (0)"));
+        }
+        return Status();
+      }});
   expect_one_row_after_failures(endings.size());
 }
 

@@ -133,7 +133,11 @@ class CommandCase(unittest.TestCase):
         return path
 
     def run_program(
-        self, *arguments: Argument, status: int = 0, stdin: str = ""
+        self,
+        *arguments: Argument,
+        status: int = 0,
+        stdin: str = "",
+        timeout: float | None = TIMEOUT,
     ) -> subprocess.CompletedProcess[str]:
         result = subprocess.run(
             arguments,
@@ -141,7 +145,7 @@ class CommandCase(unittest.TestCase):
             input=stdin,
             capture_output=True,
             text=True,
-            timeout=TIMEOUT,
+            timeout=timeout,
         )
         self.assertEqual(result.returncode, status, result.stdout + result.stderr)
         self.assertNotIn("Sanitizer", result.stderr)
