@@ -1,4 +1,4 @@
-// A message that the library rejects holds back its successors until that verdict is stored.
+// A verdict that the library gives holds back the later ordered messages until it is stored.
 #include "tests/sim/clone_fixture.hpp"
 
 namespace pullwire::sim {

@@ -416,10 +416,11 @@ void DeliveryQueue::resume_delivery(std::unique_ptr<Delivery> delivery) {
   publish_state();
 }
 
-std::uint64_t DeliveryQueue::add_blocker(const DeliverySource& source) {
+std::uint64_t DeliveryQueue::add_blocker(const DeliverySource& source, std::uint64_t ticket) {
   const std::scoped_lock lock(mutex_);
-  get_partition(source).retries.add_blocker(source, ++last_ticket_);
-  return last_ticket_;
+  ticket = ticket != 0 ? ticket : ++last_ticket_;
+  get_partition(source).retries.add_blocker(source, ticket);
+  return ticket;
 }
 
 void DeliveryQueue::remove_blocker(const DeliverySource& source, std::uint64_t ticket) {
@@ -443,9 +444,12 @@ void DeliveryQueue::remove_deliveries(const SourceSet& sources, DeliveryList& re
 }
 
 void DeliveryQueue::remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
-                                    DeliveryList& removed) {
+                                    DeliveryList& removed, bool adds_blockers) {
   const std::scoped_lock lock(mutex_);
   take_selected(source, is_selected, removed);
+  for (std::size_t index = 0; adds_blockers && index < removed.size(); ++index) {
+    get_partition(source).retries.add_blocker(*removed[index]);
+  }
   const auto has_retry_time = [&](const auto& delivery) {
     return delivery->retry.due_time == source.retry_time.load();
   };

@@ -111,9 +111,9 @@ class DeliveryQueue {
   /// From now on, flags the messages of `source` whose tags `row` has for another stream than
   /// `stream_id`.
   void add_foreign_tags(DeliverySource& source, const StreamId& stream_id, const TagRow& row);
-  /// Holds back the ordered messages of `source` that are pushed from now on, until
-  /// `remove_blocker` with the returned ticket.
-  std::uint64_t add_blocker(const DeliverySource& source);
+  /// Holds back the ordered messages of `source` behind `ticket`, or for 0 those that are pushed
+  /// from now on, until `remove_blocker` with the returned ticket.
+  std::uint64_t add_blocker(const DeliverySource& source, std::uint64_t ticket);
   /// A delivery that went to its shard as released either comes again, or stops blocking.
   void resume_delivery(std::unique_ptr<Delivery> delivery);
   void remove_blocker(const DeliverySource& source, std::uint64_t ticket);
@@ -134,8 +134,10 @@ class DeliveryQueue {
   /// Appends every message of `sources` to `removed`.
   void remove_deliveries(const SourceSet& sources, DeliveryList& removed);
   /// Does so for those of one source that `is_selected`. The others keep their order and delays.
+  /// With `adds_blockers`, each removed ordered message blocks its successors until
+  /// `remove_blocker`.
   void remove_selected(DeliverySource& source, const DeliveryFilter& is_selected,
-                       DeliveryList& removed);
+                       DeliveryList& removed, bool adds_blockers = false);
   /// Returns whether delayed messages hold more than their part of the memory budget.
   bool needs_eviction() const;
   /// See RetrySchedule::evict_deliveries.

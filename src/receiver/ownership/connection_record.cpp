@@ -100,10 +100,12 @@ std::optional<IntervalSet> ConnectionRecord::adopt_streams(const AttachRequest& 
   return done;
 }
 
-void ConnectionRecord::block_successors() {
-  if (is_active()) {
-    receipts_.add_blocker(context_.queue.add_blocker(source_));
+void ConnectionRecord::block_successors(const MessageId& id, std::uint64_t ticket) {
+  // The successors of a dropped message may come again with their earlier tickets.
+  if (const auto dropped = dropped_.find(id); dropped != dropped_.end()) {
+    ticket = dropped->second.ticket;
   }
+  receipts_.add_blocker(context_.queue.add_blocker(source_, ticket));
 }
 
 void ConnectionRecord::keep_fenced_write(Instant now, const StreamWrite& write) {
@@ -131,11 +133,7 @@ void ConnectionRecord::adopt_fenced_verdicts(Instant now) {
     if (stream.write.stream_id == stream_id && !stream.decided.contains(sequence) &&
         !stream.outstanding.contains(sequence)) {
       adopted.insert_value(sequence);
-      stream.outstanding.insert_value(sequence);
-      if (run.rejection_code == kRejectedTooManyDeliveries) {
-        block_successors();
-      }
-      add_entry(stream, std::move(run), tag);
+      add_verdict(std::move(run), tag);
       stream.add_fingerprint({sequence, sequence + 1}, fingerprint);
     }
   }
@@ -190,14 +188,18 @@ void ConnectionRecord::add_delivery(std::uint64_t sequence, std::unique_ptr<Deli
   has_new_delivery_ = true;
 }
 
-void ConnectionRecord::add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag) {
+void ConnectionRecord::add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag,
+                                   bool may_be_ordered) {
   StreamRecord& stream = streams_.find_stream(run.sequences.begin);
+  if (may_be_ordered && is_active()) {
+    block_successors({stream.write.stream_id, run.sequences.begin});
+  }
   stream.outstanding.insert(run.sequences);
   add_entry(stream, std::move(run), tag);
 }
 
 void ConnectionRecord::refuse_message(OutcomeRun rejection, std::uint64_t tag, std::uint64_t size,
-                                      bool may_repeat) {
+                                      bool may_repeat, bool may_be_ordered) {
   const std::uint64_t sequence = rejection.sequences.begin;
   const bool is_unknown =
       context_.queue.get_traits().select_refusal_verdict(
@@ -207,8 +209,7 @@ void ConnectionRecord::refuse_message(OutcomeRun rejection, std::uint64_t tag, s
                                     .outcome = is_unknown ? Outcome::unknown : Outcome::rejected,
                                     .rejection_code = rejection.rejection_code});
   rejection.verdict = is_unknown ? Verdict::forgotten : Verdict::rejected;
-  add_verdict(std::move(rejection), is_unknown ? std::nullopt : std::optional(tag));
-  block_successors();
+  add_verdict(std::move(rejection), is_unknown ? std::nullopt : std::optional(tag), may_be_ordered);
 }
 
 void ConnectionRecord::audit_unqueued_message(std::uint64_t sequence, AuditRecord record) {
@@ -259,7 +260,7 @@ bool ConnectionRecord::follows_check_gap(Instant now, std::uint64_t sequence) co
 void ConnectionRecord::cancel_queued_deliveries(Instant now) {
   context_.push_deliveries();
   DeliveryList removed;
-  context_.queue.remove_selected(source_, CancellationHandler::is_cancelled, removed);
+  context_.queue.remove_selected(source_, CancellationHandler::is_cancelled, removed, true);
   context_.tag_writer.remove_selected(*this, CancellationHandler::is_cancelled, removed);
   context_.has_queue_changed = true;
   for (auto& delivery : removed) {
@@ -276,6 +277,9 @@ void ConnectionRecord::cancel_delivery(Instant now, std::unique_ptr<Delivery> de
   // The store may hold an earlier verdict of a message that was handed over.
   audit_delivery(context_.audit, *delivery,
                  may_be_handed_over ? Outcome::unknown : Outcome::not_delivered);
+  if (delivery->is_ordered) {
+    block_successors(delivery->id, delivery->retry.ticket);
+  }
   add_entry(stream, {get_sequences(*delivery), verdict}, std::nullopt);
   stream.write.fingerprints.emplace_back(get_sequences(*delivery), delivery->fingerprint);
   free_delivery(std::move(delivery));
@@ -379,8 +383,6 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
   }
   check_replaced_sender(now);
   if (is_active() && CancellationHandler::is_cancelled(*delivery)) {
-    context_.queue.remove_blocker(source_, delivery->retry.ticket);
-    context_.has_queue_changed = true;
     cancel_delivery(now, std::move(delivery));
     return;
   }

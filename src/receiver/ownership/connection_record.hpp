@@ -91,10 +91,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
 
   /// Queues the complete message `sequence` for the application.
   void add_delivery(std::uint64_t sequence, std::unique_ptr<Delivery> delivery);
-  /// Stores a verdict for a message that is not handed over.
-  void add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag = std::nullopt);
   /// Adds the library's own `rejection`, or `forgotten` if the message may have had an effect.
-  void refuse_message(OutcomeRun rejection, std::uint64_t tag, std::uint64_t size, bool may_repeat);
+  void refuse_message(OutcomeRun rejection, std::uint64_t tag, std::uint64_t size, bool may_repeat,
+                      bool may_be_ordered = true);
   /// Adds `record` of a message that is not queued to the audit log, with its names and id.
   void audit_unqueued_message(std::uint64_t sequence, AuditRecord record);
   /// Gives a verdict to those of the frame's messages that have none. One that the application
@@ -167,11 +166,15 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
     Instant queue_time;
   };
 
+  /// Stores a verdict for a message that is not queued.
+  void add_verdict(OutcomeRun run, std::optional<std::uint64_t> tag = std::nullopt,
+                   bool may_be_ordered = true);
   void add_entry(StreamRecord& stream, OutcomeRun run, std::optional<std::uint64_t> tag);
   void schedule_write();
-  /// Holds back later ordered messages until the due write has stored a rejection. Until then,
-  /// another receiver can still apply the rejected message.
-  void block_successors();
+  /// Holds back the later ordered messages until the due write has stored the verdict of `id`.
+  /// Until then, another receiver can still apply that message. `ticket` is its own, or 0 if
+  /// unknown.
+  void block_successors(const MessageId& id, std::uint64_t ticket = 0);
   void keep_fenced_write(Instant now, const StreamWrite& write);
   bool follows_check_gap(Instant now, std::uint64_t sequence) const;
   void cancel_queued_deliveries(Instant now);

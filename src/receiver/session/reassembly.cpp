@@ -250,7 +250,7 @@ void Reassembly::deliver_message(SlotMap::iterator slot) {
     record_.get_stream_table().find_stream(sequence).add_fingerprint({sequence, sequence + 1},
                                                                      complete.fingerprint);
     record_.refuse_message(std::move(*rejection), complete.tag, complete.payload.get_bytes().size(),
-                           complete.is_redelivered);
+                           complete.is_redelivered, complete.is_ordered);
     discard_slot(slot);
     return;
   }
