@@ -66,5 +66,55 @@ TEST_F(RefusalOrderTest, MessageAtTheDeliveryLimitIsNotAppliedAfterItsSuccessor)
   expect_order_after_a_crash();
 }
 
+TEST_F(RefusalOrderTest, AdoptedRefusalIsNotAppliedAfterItsSuccessor) {
+  start_world();
+  world_->kill_receiver(kPrimary);
+  world_->start_receiver(kPrimary);
+  send_messages(kOriginal, 1, 100);
+  world_->finish_work(10s);
+  // The restart fences the write of the refusal, which the next attach then adopts.
+  get_receiver().get_host().pause_store();
+  get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
+  world_->run_for(100ms);
+  get_database().restart();
+  get_receiver().get_host().resume_store();
+  run_until_event(get_receiver(), EventKind::connected);
+  get_receiver().get_host().pause_store();
+  send_messages(kOriginal, 1, 100);
+  expect_order_after_a_crash();
+}
+
+/// The parameter is whether the message and its successor are queued at the cancellation.
+class CancellationOrderTest : public RefusalOrderTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(CancellationOrderTest, BackupDoesNotApplyACancelledMessageAfterItsSuccessor) {
+  start_world();
+  send_messages(kOriginal, 1, 100);
+  world_->finish_work(10s);
+  get_receiver().get_host().pause_store();
+  get_receiver().access_behavior().is_receiving = false;
+  if (!GetParam()) {
+    isolate_pairs({{kOriginal, kPrimary}});
+  }
+  get_sender().send_message({.size = 100, .cancel_delay = 200ms});
+  send_messages(kOriginal, 1, 100);
+  const DiskSnapshot backup = take_outbox_snapshot();
+  world_->run_for(250ms);
+  isolate_pairs({});
+  world_->run_for(500ms);
+  get_receiver().access_behavior().is_receiving = true;
+  world_->run_for(200ms);
+  world_->restore_outbox(kOriginal, backup);
+  world_->kill_receiver(kPrimary);
+  get_receiver().get_host().resume_store();
+  world_->start_receiver(kPrimary);
+  world_->start_sender(kOriginal);
+  world_->finish_work(20s);
+  EXPECT_EQ(list_commit_times().size(), 3U);
+  EXPECT_TRUE(std::ranges::is_sorted(list_commit_times()));
+}
+
+INSTANTIATE_TEST_SUITE_P(AbsentOrQueued, CancellationOrderTest, testing::Bool());
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -46,6 +46,8 @@ struct AttachResult {
   Ownership ownership;
   /// Whether the store knew no earlier owner of the connection or of a listed stream.
   bool is_first_owner = false;
+  /// See `follows_unanswered_attach` in receipt_coverage.hpp.
+  bool follows_unanswered_attach = false;
   /// The verdicts of the listed sequences that the request does not confirm, ascending.
   std::vector<OutcomeRun> outcomes;
   /// These three are as in AttachReply.
