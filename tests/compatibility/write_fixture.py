@@ -11,6 +11,7 @@ import re
 import shutil
 import subprocess
 import sys
+import threading
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -66,6 +67,10 @@ class FixtureWriter:
 
     def dump_database(self, *options: str) -> str:
         command = ["pg_dump", "--inserts", "--no-owner", *options, self.store]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    def query_database(self, text: str) -> str:
+        command = ["psql", "--tuples-only", "--command", text, self.store]
         return subprocess.run(command, check=True, capture_output=True, text=True).stdout
 
     @contextlib.contextmanager
@@ -180,6 +185,56 @@ class FixtureWriter:
         group.send(b"pending", tag=43, key=3, expires_at=YEAR_2200)
         group.send(b"pending", tag=44)
         close_without_drain(sender)
+
+    def write_lanes(self) -> None:
+        """The group "ledger" has 8 lanes and an urgent lane, and its consumer was killed.
+
+        The tags 1 to 20 are applied and acknowledged. Of 21 to 30, the consumer has applied some
+        after the sender had closed, so their receipts are only in its unfolded log. The tags 31 to
+        70 were stored offline, those of key 1 in a segment. The key of a message is its tag modulo
+        4, each fifth one has high priority, and each byte of a payload is its tag.
+        """
+        is_open, is_waiting = threading.Event(), threading.Event()
+
+        def apply_messages(transaction: Any, messages: Any) -> None:
+            if not is_open.is_set():
+                is_waiting.set()
+                assert is_open.wait(TIMEOUT)
+            for message in messages:
+                transaction.execute("INSERT INTO ledger (tag) VALUES ($1)", message.tag)
+
+        self.consumer = pullwire.sql.Consumer(
+            self.load_credentials("receiver.test"),
+            database=pullwire.sql.Postgres(self.store),
+            listen=["127.0.0.1:0"],
+            schema=["CREATE TABLE ledger (position BIGSERIAL, tag BIGINT)"],
+            apply=apply_messages,
+        )
+
+        def send_messages(tags: range, addresses: list[str]) -> pullwire.Sender:
+            credentials = self.load_credentials("sender.test")
+            sender = pullwire.Sender(credentials, outbox=self.outbox)
+            members = [pullwire.ReceiverAddress("receiver.test", addresses)]
+            group = sender.connect_group("ledger", members, lane_count=8)
+            for tag in tags:
+                payload = bytes([tag]) * (1_200_000 if tag > 30 and tag % 4 == 1 else 100)
+                priority = "normal" if tag % 5 else "high"
+                group.send(payload, tag=tag, key=tag % 4, priority=priority)
+            return sender
+
+        addresses = self.consumer.receiver.get_addresses()
+        is_open.set()
+        with send_messages(range(1, 21), addresses) as sender:
+            sender.flush(TIMEOUT)
+            pullwire.acknowledge_all(sender.poll_completions(TIMEOUT))
+        is_open.clear()
+        sender = send_messages(range(21, 31), addresses)
+        assert is_waiting.wait(TIMEOUT)
+        close_without_drain(sender)
+        is_open.set()
+        while "1" not in self.query_database("SELECT max(1) FROM ledger WHERE tag > 20"):
+            time.sleep(0.01)
+        close_without_drain(send_messages(range(31, 71), ["127.0.0.1:9"]))
 
 
 def main() -> None:
