@@ -144,13 +144,14 @@ TEST_F(BacklogTest, UnorderedMessagePassesBlockedOnesThatEachFillMostOfTheSendBu
 }
 
 TEST_F(BacklogTest, HoldsMoreThanItsSendBufferUpToItsMaxSize) {
-  send_messages(0, 204);
+  // A sixteenth is reserved for high messages.
+  send_messages(0, 192);
   EXPECT_THAT(connection_->try_send(make_payload(0, kSize)),
               IsError(ErrorCode::would_block, "max_size is 4194304"));
   start_sender();
-  EXPECT_EQ(connection_->get_recovered_state().pending_tags, list_tags(0, 204));
-  EXPECT_EQ(drain_outbox(), list_tags(0, 204));
-  EXPECT_EQ(outcomes_.size(), 204U);
+  EXPECT_EQ(connection_->get_recovered_state().pending_tags, list_tags(0, 192));
+  EXPECT_EQ(drain_outbox(), list_tags(0, 192));
+  EXPECT_EQ(outcomes_.size(), 192U);
   EXPECT_THAT(list_segments(), IsEmpty());
 }
 

@@ -265,7 +265,7 @@ TEST_F(OutboxSchedulerTest, ItsSizeLimitIsBackPressureThatSparesOtherConnections
   for (; submit_message(4_KiB); ++count) {
     execute_requests();
   }
-  EXPECT_EQ(count, (1_MiB - kSendBuffer) / 4_KiB);
+  EXPECT_EQ(count, (1_MiB - 1_MiB / 16 - kSendBuffer) / 4_KiB);
   EXPECT_THAT(submit_message(4_KiB), fails_with(ErrorCode::would_block, "max_size is 1048576"));
   EXPECT_TRUE(submit_message(4_KiB, 1));
   EXPECT_THAT(take_storage_events(), IsEmpty());
@@ -541,7 +541,7 @@ TEST_F(OutboxSchedulerTest, ABacklogLeavesRoomForTheLargerSendBufferOfAnotherCon
       execute_requests();
     }
   }
-  EXPECT_THAT(sizes, ElementsAre(640_KiB, 384_KiB));
+  EXPECT_THAT(sizes, ElementsAre(640_KiB - 1_MiB / 16, 384_KiB));
 }
 
 TEST_F(OutboxSchedulerTest, WithdrawnMessagesAreBoundedWhileAWriteHangs) {

@@ -181,6 +181,20 @@ TEST_F(PriorityTest, LastStoredTagDoesNotCoverABlockedMessageThatAnUrgentOneHasP
   EXPECT_EQ(state.last_high_priority_tag, blocked_tag + 1);
 }
 
+TEST_F(PriorityTest, BothClassesTogetherStayWithinMaxSize) {
+  Outbox outbox = make_outbox();
+  outbox.max_size = 1_MiB;
+  Sender sender = open_sender({.outbox = outbox, .max_message_size = 64_KiB});
+  Connection connection = connect_sender(sender, {get_private_address()});
+  fill_connection(connection, 16_KiB);
+  std::uint64_t urgent_count = 0;
+  while (connection.try_send(make_payload(0, 16_KiB), {.priority = Priority::high})) {
+    ++urgent_count;
+  }
+  EXPECT_EQ(urgent_count, 4U);
+  EXPECT_EQ(sender.get_statistics().connections.at(0).pending_bytes, outbox.max_size);
+}
+
 TEST_F(PriorityTest, ArbitraryTagsHaveALastTagForEachClass) {
   const SenderOptions options{.outbox = make_outbox(), .increasing_tags = false};
   {

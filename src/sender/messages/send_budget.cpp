@@ -7,9 +7,11 @@
 namespace pullwire {
 namespace {
 
-/// An urgent lane may hold this much, and a sixteenth of `Outbox::max_size` at most, even if the
-/// outbox is full. The other connections leave it no room until it has been opened.
-constexpr std::uint64_t kMaxUrgentExcess = 1_MiB;
+/// Returns the part of `Outbox::max_size` that only urgent lanes use. It is reserved from the
+/// start, because the first high message may find a backlog.
+std::uint64_t get_urgent_reserve(const OutboxSpace& space) {
+  return std::min<std::uint64_t>(1_MiB, space.max_size / 16);
+}
 
 }  // namespace
 
@@ -55,7 +57,8 @@ std::uint64_t SendBudget::get_outbox_size() const {
 
 std::uint64_t SendBudget::get_outbox_share() const {
   const OutboxSpace& space = context_.outbox_space;
-  return std::min(send_buffer_, space.max_size / space.connection_count);
+  return std::min(send_buffer_,
+                  (space.max_size - get_urgent_reserve(space)) / space.connection_count);
 }
 
 SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
@@ -81,12 +84,13 @@ SendBudget::Limit SendBudget::find_exceeded_limit(std::uint64_t size) const {
   const OutboxSpace& space = context_.outbox_space;
   const std::uint64_t share = get_outbox_share();
   const std::uint64_t own_usage = outbox_usage_ + get_unstored_charge();
-  if (priority_ == Priority::high &&
-      own_usage + charge <= std::min(kMaxUrgentExcess, space.max_size / 16)) {
-    return Limit::none;
-  }
-  const std::uint64_t reserved_size =
+  const std::uint64_t urgent_reserve = get_urgent_reserve(space);
+  const std::uint64_t other_shares =
       own_usage == 0 || own_usage + charge <= share ? 0 : space.total_share - share;
+  // A message of up to `max_size` bytes must fit into an empty outbox.
+  const bool may_use_reserve = get_outbox_size() == 0 || (priority_ == Priority::high &&
+                                                          own_usage + charge <= urgent_reserve);
+  const std::uint64_t reserved_size = may_use_reserve ? 0 : other_shares + urgent_reserve;
   return get_outbox_size() + charge + reserved_size <= std::max(space.max_size, kMinMessageCharge)
              ? Limit::none
              : Limit::outbox_size;
