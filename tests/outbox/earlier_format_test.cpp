@@ -101,6 +101,31 @@ TEST_P(EarlierOutboxFormat, TruncationIsRefusedOrHarmless) {
   EXPECT_GT(refused_count, 10);
 }
 
+// The zeros are those that the error for a file without its seal tells the operator to append.
+TEST_P(EarlierOutboxFormat, NoCutLosesAnythingWithoutAReport) {
+  for (const auto& [path, bytes] : intact_image_) {
+    for (std::size_t size = 0; size < bytes.size();
+         size += size % kFileBlockSize < 64 ? 32 : 4032) {
+      for (const bool is_extended : {false, true}) {
+        SCOPED_TRACE(fmt::format("{} with size {}, extended {}", path.native(), size, is_extended));
+        lab::DiskImage image = intact_image_;
+        image[path].resize(size);
+        image[path].resize(is_extended ? 1280_KiB : size);
+        disk_.restore_snapshot(image);
+        // An import that fails must keep the evidence.
+        disk_.set_faults({.capacity = disk_.get_used_bytes()});
+        std::ignore = open_outbox();
+        disk_.set_faults({});
+        if (const auto outbox = open_outbox(); outbox && describe_outbox(*outbox) != expected_) {
+          EXPECT_THAT(outbox->recovered.damage_report.text, HasSubstr("cut"));
+        }
+      }
+    }
+  }
+  disk_.restore_snapshot(intact_image_);
+  EXPECT_EQ(require_value(open_outbox()).recovered.damage_report.text, "");
+}
+
 TEST_P(EarlierOutboxFormat, CrashDuringTheImportLosesNothing) {
   for (const bool loses_power : {false, true, true, true}) {
     bool has_crashed = true;

@@ -268,6 +268,21 @@ TEST(ReceiptFiles, LogThatIsOverwrittenInPlaceIsWrittenAgain) {
   EXPECT_EQ(list_all_rows(*require_value(ReceiptStore::in_directory(path))).size(), 3U);
 }
 
+TEST_F(ReceiptDirectory, UnsyncedCopySurvivesAPowerLossOnceItIsOpen) {
+  const std::vector<StoredRow> expected = list_all_rows(*require_value(open_store()));
+  const lab::DiskImage image = disk_.take_snapshot();
+  disk_.restore_snapshot({});
+  for (const auto& [path, bytes] : image) {
+    const auto directory =
+        require_value(disk_.open_directory(path.parent_path(), DirectoryAccess::exclusive));
+    const std::array pieces{ByteSpan(bytes)};
+    require_success(require_value(directory->create_file(path.filename()))->write_bytes(0, pieces));
+  }
+  require_value(open_store());
+  disk_.lose_power();
+  EXPECT_TRUE(list_all_rows(*require_value(open_store())) == expected);
+}
+
 TEST_F(ReceiptDirectory, RefusesToOpenWithoutItsPages) {
   lab::DiskImage image = disk_.take_snapshot();
   image.erase(page_path_);

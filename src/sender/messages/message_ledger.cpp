@@ -300,6 +300,7 @@ Instant MessageLedger::expire_messages(Instant now) {
 
 void MessageLedger::withdraw_message(std::uint64_t sequence) {
   PW_CHECK(sequence >= stored_sequence_);
+  all_withdrawals_.insert_value(sequence);
   meter_.remove_message(get_unstored_size(sequence));
   if (sequence < queue_.get_next_sequence()) {
     cancellations_.stop_message(sequence, Cancellation::none);

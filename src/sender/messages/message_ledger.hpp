@@ -59,6 +59,7 @@ class MessageLedger {
   }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
+  bool was_withdrawn(std::uint64_t sequence) const { return all_withdrawals_.contains(sequence); }
   /// Returns whether the connection has accepted `id`, in a stream that it still knows.
   bool has_accepted(const MessageId& id) const {
     return id.sequence >= streams_.front().first_sequence && id.sequence < next_sequence_ &&
@@ -127,7 +128,8 @@ class MessageLedger {
     return {name_,
             {streams_.back().stream_id, stored_sequence_},
             doubtful_withdrawals_,
-            last_stored_tag_};
+            last_stored_tag_,
+            context_.has_increasing_tags};
   }
   bool is_withdrawal_in_doubt(std::uint64_t sequence) const {
     return doubtful_withdrawals_.contains(sequence);
@@ -217,6 +219,8 @@ class MessageLedger {
   std::optional<std::uint64_t> last_stored_tag_;
   std::optional<std::uint64_t> recovered_passed_tag_;
   std::optional<std::uint64_t> passed_tag_ = recovered_passed_tag_;
+  /// Those of this run.
+  IntervalSet all_withdrawals_;
   /// Withdrawn messages that are in the commit that is out.
   IntervalSet withdrawn_;
   /// Withdrawn messages that a commit may have written, until their cancellations are synced.

@@ -178,6 +178,15 @@ Result<std::unique_ptr<ReceiptTransaction>> DirectoryReceiptStore::begin_transac
   return std::unique_ptr<ReceiptTransaction>(std::make_unique<Transaction>(*this));
 }
 
+/// A file that was moved or restored from a backup may exist only in the page cache.
+Status sync_page_file(Directory& directory) {
+  const auto file = directory.open_file(kPageFileName);
+  if (!file) {
+    return file.error();
+  }
+  return *file != nullptr ? (*file)->sync_data() : Status();
+}
+
 Result<ReceiptInspection> read_directory(FileSystem& file_system,
                                          const std::filesystem::path& path) {
   DirectoryRows rows;
@@ -226,6 +235,7 @@ Result<std::shared_ptr<ReceiptStore>> open_directory_receipts(
   Result<Log> log = Log::open(file_system, random, directory, kReceiptFormat, options,
                               std::bind_front(&DirectoryRows::replay_frame, &rows));
   Status status = log ? rows.finish_replay(log->get_directory()) : log.error();
+  status = status ? sync_page_file(log->get_directory()) : status;
   if (status && log->get_version() != kReceiptFormat.version) {
     FrameBody state;
     rows.encode_state(state);

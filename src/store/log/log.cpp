@@ -135,6 +135,10 @@ Status Log::make_recovery_durable(const RecoveredLog& recovered) {
   if (status) {
     status = get_spare_file().sync_data();
   }
+  // Until the import has replaced it, the seal or its absence decides `may_be_cut`.
+  if (has_second_seal_ && last_header_.version < version_) {
+    return status;
+  }
   if (status) {
     status = erase_next_header();
   }

@@ -93,13 +93,24 @@ class LogReader {
           fmt::format(
               "is cut short at offset {}, before the seal of its checkpoint (only if the disk "
               "was full when this file was written, extend it with zeros to {} bytes; a file that "
-              "was cut or incompletely copied then opens without a report, and loses every message "
-              "and outcome that was stored after that checkpoint, so restore such a file instead)",
+              "was cut or incompletely copied has lost everything that was stored after that "
+              "checkpoint, so restore such a file instead)",
               file_sizes_[result_.active_index], kFormat2FileSize));
     }
+    result_.description.may_be_cut = salvage_ && get_log_version() < format_.version && !has_seal();
     result_.is_sealed = durable >= LogPosition(result_.last_header.generation,
                                                result_.last_header.get_end_offset());
     return status;
+  }
+
+  /// Whether the active file has a seal where its format puts it.
+  bool has_seal() const {
+    const FrameHeader& last = result_.last_header;
+    const auto& headers = later_headers_[result_.active_index];
+    const auto header =
+        headers.find({last.generation, last.version >= kFixedSealVersion ? result_.checkpoint_size
+                                                                         : last.get_end_offset()});
+    return header != headers.end() && header->second == FrameKind::seal;
   }
 
   /// Whether the active file of a log of format 2 has lost its seal and all commits to a

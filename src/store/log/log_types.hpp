@@ -30,6 +30,9 @@ struct LogDescription {
   std::uint64_t disk_bytes = 0;
   /// Whether an incomplete commit, which was never confirmed, follows the last frame.
   bool has_torn_tail = false;
+  /// Whether a log of an earlier format lacks its seal, so that a truncation would look the same as
+  /// a crash. Only set for a store that salvages.
+  bool may_be_cut = false;
   /// Describes each damaged part. Only a store that salvages them opens with any.
   std::vector<std::string> damage;
 };

@@ -148,8 +148,11 @@ class DirectoryOutbox final : public OutboxStore {
 
   Result<RecoveredOutbox> finish_opening(std::vector<std::uint64_t> unused_segment_ids) {
     unused_segment_ids_ = std::move(unused_segment_ids);
+    Status status = sync_segments();
     // What was salvaged becomes durable with a commit.
-    Status status = log_.get_description().damage.empty() ? Status() : commit_to_journal({}, {});
+    if (status && !log_.get_description().damage.empty()) {
+      status = commit_to_journal({}, {});
+    }
     if (status && log_.get_version() != kOutboxFormat.version) {
       status = import_earlier_format();
     }
@@ -248,6 +251,20 @@ class DirectoryOutbox final : public OutboxStore {
                              "up to {} free bytes; free that space and open it again",
                              status.error().message, log_.get_version(),
                              2 * get_required_size(state_size_ + reserve_size_))};
+  }
+
+  /// Files that were moved or restored from a backup may exist only in the page cache. A segment
+  /// that cannot be opened is reported when it is read.
+  Status sync_segments() {
+    for (const auto& [name, connection] : state_.connections) {
+      for (const StoredSegment& segment : std::views::values(connection.get_segments())) {
+        const auto file = log_.get_directory().open_file(get_segment_name(segment.id));
+        if (Status status = file && *file != nullptr ? (*file)->sync_data() : Status(); !status) {
+          return status;
+        }
+      }
+    }
+    return {};
   }
 
   void remove_read_error_files() {

@@ -42,6 +42,7 @@ enum class RecordType : std::uint8_t {
   member_list = 29,
   snapshot = 30,
   passed_tag = 31,
+  arbitrary_tags = 32,
 };
 
 static_assert(static_cast<int>(Outcome::delivered) == 0 &&
@@ -172,6 +173,8 @@ DecodedRecord decode_record(RecordType type, ByteReader& body, std::uint64_t& pa
       return StoredMemberList{read_opaque_bytes(body)};
     case RecordType::snapshot:
       return StoredSnapshot{body.read_varint(kMaxStoredCount), read_opaque_bytes(body)};
+    case RecordType::arbitrary_tags:
+      return StoredArbitraryTags();
     case RecordType::names:
       return OutboxNames{read_text(body), read_text(body)};
     case RecordType::message_header:
@@ -419,6 +422,10 @@ void RecordEncoder::add_record(const StoredSnapshot& snapshot) {
   records_.write_varint(snapshot.commit_number);
   records_.write_varint(snapshot.records.size());
   records_.copy_bytes(snapshot.records);
+}
+
+void RecordEncoder::add_record(const StoredArbitraryTags& /*marker*/) {
+  records_.write_fixed(RecordType::arbitrary_tags);
 }
 
 std::vector<ByteSpan> RecordEncoder::get_records() const {

@@ -60,6 +60,9 @@ struct StoredSnapshot {
   std::vector<std::byte> records;
 };
 
+/// Ends a withdrawal file whose last tags are the latest ones, and not the highest.
+struct StoredArbitraryTags {};
+
 /// Ends a connection in a checkpoint of format 1 or 2, which lists every pending message.
 struct LegacyPosition {
   std::uint64_t next_sequence = 0;
@@ -71,7 +74,8 @@ using DecodedRecord =
                  StoredCancellation, StoredLastTag, StoredReceiptStoreId, StoredAttachState,
                  OutboxNames, StoredDamageReport, MessageHeader, StoredSegment, StoredSettlement,
                  LegacyPosition, StoredCancelRequest, StoredDamagedRanges, StoredClock,
-                 StoredFingerprints, StoredMemberList, StoredSnapshot, StoredPassedTag>;
+                 StoredFingerprints, StoredMemberList, StoredSnapshot, StoredPassedTag,
+                 StoredArbitraryTags>;
 
 /// Calls `handle` for each record up to the end of `body`, or up to a zero byte in the place of a
 /// record type. Marks `body` as invalid at a malformed record.
@@ -108,6 +112,7 @@ class RecordEncoder {
   void add_record(const StoredSettlement& settlement);
   void add_record(const StoredFingerprints& fingerprints);
   void add_record(const StoredSnapshot& snapshot);
+  void add_record(const StoredArbitraryTags& marker);
 
   /// Both refer to the encoder and to the records' payloads.
   std::vector<ByteSpan> get_records() const;

@@ -60,7 +60,8 @@ bool OutboxRecovery::apply_records(ByteSpan records, ByteSpan payloads) {
       if constexpr (std::is_same_v<Record, MessageHeader>) {
         const ByteSpan payload = get_clipped_range(payloads, record.payload_offset, record.size);
         state_.apply_record(name, verify_payload(record, copy_payload(payload)));
-      } else if constexpr (!std::is_same_v<Record, StoredSnapshot>) {
+      } else if constexpr (!std::is_same_v<Record, StoredSnapshot> &&
+                           !std::is_same_v<Record, StoredArbitraryTags>) {
         state_.apply_record(name, record);
       }
     };
@@ -213,6 +214,14 @@ Result<std::vector<std::uint64_t>> OutboxRecovery::finish_recovery(Directory& di
   std::string& report = state_.damage_report.text;
   for (const std::string& damage : log.damage) {
     report += (report.empty() ? "" : "; ") + damage;
+  }
+  if (log.may_be_cut) {
+    report += fmt::format(
+        "{}the journal of format version {} ends without its seal. After a crash or on a full "
+        "disk, "
+        "nothing is lost. If the file was cut or incompletely copied, it has lost the messages and "
+        "outcomes that were stored last",
+        report.empty() ? "" : "; ", log.format_version);
   }
   if (!log.damage.empty()) {
     // The checkpoint of the first generation is empty.

@@ -246,6 +246,8 @@ struct Withdrawal {
   MessageId first_unstored_id;
   IntervalSet sequences;
   std::optional<std::uint64_t> last_stored_tag;
+  /// As in StoredMessage. It is equal for all withdrawals of one sender.
+  bool keeps_higher_tag = true;
 };
 
 /// Not thread-safe. Its reads see the last successful commit, and fail only with `storage`.

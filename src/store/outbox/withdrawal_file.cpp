@@ -36,6 +36,10 @@ Result<std::vector<Withdrawal>> read_withdrawals(Directory& directory, const Uni
     } else if (const auto* last_tag = std::get_if<StoredLastTag>(&record)) {
       next.last_stored_tag = last_tag->tag;
       withdrawals.push_back(next);
+    } else if (std::holds_alternative<StoredArbitraryTags>(record)) {
+      for (Withdrawal& withdrawal : withdrawals) {
+        withdrawal.keeps_higher_tag = false;
+      }
     }
   });
   return withdrawals;
@@ -54,6 +58,9 @@ Status write_withdrawal_file(Directory& directory, const UniqueId& log_id,
       encoder.add_record(StoredCancellation{sequences});
     }
     encoder.add_record(StoredLastTag{withdrawal.last_stored_tag});
+  }
+  if (!std::ranges::all_of(withdrawals, &Withdrawal::keeps_higher_tag)) {
+    encoder.add_record(StoredArbitraryTags());
   }
   FrameBody block;
   write_block(BlockKind::changes, log_id, 0, encoder, block);
@@ -74,7 +81,7 @@ Result<std::vector<OutboxRecord>> read_withdrawal_file(Directory& directory, con
     return withdrawals.error();
   }
   std::vector<OutboxRecord> records;
-  for (const auto& [name, first_id, sequences, last_stored_tag] : *withdrawals) {
+  for (const auto& [name, first_id, sequences, last_stored_tag, keeps_higher_tag] : *withdrawals) {
     const ConnectionState& connection = state.get_connection(name);
     // If the commit was lost, a later start may have used these sequences.
     const auto& streams = connection.get_streams();
@@ -95,9 +102,11 @@ Result<std::vector<OutboxRecord>> read_withdrawal_file(Directory& directory, con
     if (!tags) {
       return tags.error();
     }
-    records.push_back(
-        {name, StoredLastTag{tags->empty() ? last_stored_tag
-                                           : std::max(last_stored_tag.value_or(0), tags->back())}});
+    StoredLastTag last_tag{last_stored_tag};
+    for (const std::uint64_t tag : *tags) {
+      last_tag.tag = std::max(tag, keeps_higher_tag ? last_tag.tag.value_or(0) : 0);
+    }
+    records.push_back({name, last_tag});
   }
   return records;
 }
