@@ -27,6 +27,12 @@ GatewayReport GatewayReporter::make_report(Instant now, Connections connections,
                    .oldest_age = unconnected.oldest_unconfirmed_age});
     }
   }
+  // These include the drained connections of a group's former members.
+  for (const auto& [name, unconnected] : outbox_.get_unconnected()) {
+    if (may_use_store(unconnected.receipt_store_id)) {
+      report.last_stored_tag = std::max(report.last_stored_tag, unconnected.last_stored_tag);
+    }
+  }
   for (const auto& connection : connections) {
     const MessageLedger& ledger = connection->get_ledger();
     if (may_use_store(ledger.get_store_id()) ||

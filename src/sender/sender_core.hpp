@@ -30,6 +30,7 @@ struct GroupLayout {
   /// See Group::get_last_stored_tag.
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<std::uint64_t> last_high_priority_tag;
+  std::optional<std::uint64_t> passed_tag;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect
@@ -131,12 +132,17 @@ class SenderCore {
   std::unique_ptr<SenderConnection> make_connection(Instant now, std::uint32_t index,
                                                     const ConnectionConfig& config,
                                                     RecoveredConnection recovered);
+  SenderConnection& make_report_only_connection(Instant now, const ConnectionGroup& group,
+                                                const std::string& name,
+                                                RecoveredConnection recovered);
   void open_report_only_connection(Instant now, ConnectionGroup& group, const std::string& name,
                                    RecoveredConnection recovered);
+  /// Requires that `name` is in the outbox and not open.
+  void open_tag_probe(Instant now, ConnectionGroup& group, const std::string& name);
   /// Frees `name` for the application. Returns the connection that had it, or null.
   SenderConnection* close_report_only_connection(Instant now, const std::string& name);
-  /// Opens the connections that the receipt store has for `group`, and that the outbox lacks.
-  /// Returns whether there was one.
+  /// Has `group` compare each connection that the receipt store has for it. Returns whether it has
+  /// opened one.
   bool open_stored_connections(Instant now, ConnectionGroup& group);
   /// Requires that `UrgentLanes::check_opening` succeeds.
   void open_urgent_lane(Instant now, UrgentLane& lane, bool is_in_store);

@@ -9,6 +9,8 @@ namespace {
 using testing::ElementsAre;
 using testing::Field;
 
+constexpr std::size_t kMaxSize = 64_KiB;
+
 class ConnectionOwnerTest : public testing::Test {
  protected:
   ConnectionOwnerTest() {
@@ -20,8 +22,10 @@ class ConnectionOwnerTest : public testing::Test {
   }
 
   Sender open_gateway() {
-    return open_sender({.outbox = Outbox::in_directory(path_, outbox_name_),
-                        .increasing_tags = has_increasing_tags_});
+    Outbox outbox = Outbox::in_directory(path_, outbox_name_);
+    outbox.max_size = 1_MiB;
+    return open_sender(
+        {.outbox = outbox, .max_message_size = kMaxSize, .increasing_tags = has_increasing_tags_});
   }
   Result<Group> connect_group(Sender& sender, std::initializer_list<std::size_t> indexes,
                               std::uint32_t lane_count = 0, const std::string& name = "ledger") {
@@ -104,6 +108,34 @@ TEST_F(ConnectionOwnerTest, GroupKeepsTheLastTagOfADirectlyConnectedMember) {
   }
   Sender sender = open_gateway();
   EXPECT_EQ(unwrap_result(connect_group(sender, {0}, 4)).get_last_stored_tag(), 20U);
+}
+
+TEST_F(ConnectionOwnerTest, GroupThatDrainsAConnectionTakesNoTagOfItsLaterOwner) {
+  run_fixed_group(false);
+  {
+    Sender sender = open_gateway();
+    send_tag(unwrap_result(connect_member(sender, 1)), {.tag = 100});
+  }
+  Sender sender = open_gateway();
+  Group group = unwrap_result(connect_group(sender, {0}));
+  EXPECT_EQ(group.get_connections().size(), 2U);
+  EXPECT_EQ(group.get_last_stored_tag(), 20U);
+}
+
+TEST_F(ConnectionOwnerTest, LastTagStaysBelowARefusedMessageOfAPlainConnectionThatJoins) {
+  std::uint64_t tag = 1;
+  {
+    Sender sender = open_gateway();
+    Connection connection = unwrap_result(connect_member(sender, 0));
+    while (connection.send(make_payload(tag, kMaxSize), {.tag = tag, .sync_timeout = kTestTimeout},
+                           0s)) {
+      ++tag;
+    }
+    send_tag(connection, {.tag = tag + 1, .priority = Priority::high});
+    deliver_messages(sender, tag);
+  }
+  Sender sender = open_gateway();
+  EXPECT_EQ(unwrap_result(connect_group(sender, {0})).get_last_stored_tag(), tag - 1);
 }
 
 TEST_F(ConnectionOwnerTest, DiagnosticConnectionLeavesAMemberToItsGroup) {

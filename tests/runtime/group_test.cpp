@@ -1,4 +1,5 @@
 // Groups of receivers on one receipt store.
+#include <future>
 #include <map>
 
 #include "store/backends/memory_receipts.hpp"
@@ -204,6 +205,24 @@ TEST_F(FullGroupTest, WaitingMessageWithoutAKeyHasATurnAtEveryMember) {
     std::vector<Completion> completions = sender_.poll_completions(0ms);
     Completion::acknowledge_all(completions);
     return std::ranges::count(completions, 0U, &Completion::connection_index) != 0;
+  });
+}
+
+TEST_F(GroupTest, FlushIgnoresALaterMessageOfAnotherConnection) {
+  Sender sender = open_durable_sender();
+  Group group = connect_group(sender, 2);
+  std::vector<Connection> connections = group.get_connections();
+  std::uint64_t tag = 0;
+  // A round also fails if its flush begins only after the later message.
+  wait_until([&] {
+    send_message(connections[0], ++tag);
+    auto status = std::async(std::launch::async, [&] { return group.flush(1s); });
+    const bool is_waiting = status.wait_for(100ms) == std::future_status::timeout;
+    send_message(connections[1], ++tag);
+    receive_message(receivers_[0]).consume();
+    const bool has_succeeded = static_cast<bool>(status.get());
+    flush_sender(sender);
+    return is_waiting && has_succeeded;
   });
 }
 

@@ -186,5 +186,19 @@ TEST_F(FleetTest, AReportOutlastsAnOutageOfTheStore) {
   EXPECT_FALSE(list_statuses().at(0).online);
 }
 
+TEST_F(FleetTest, AReportHasTheLastTagOfARemovedMember) {
+  config_.scenario.aggregators.lane_count = 0;
+  start_gateways(1);
+  for (const std::uint32_t aggregator : {0U, kMemberCount - 1}) {
+    get_sender().send_message({.size = 100, .aggregator = aggregator});
+    world_->run_for(2s);
+  }
+  world_->kill_sender(0);
+  get_sender().get_host().remove_last_member();
+  world_->start_sender(0);
+  world_->run_for(30s);
+  EXPECT_EQ(list_statuses().at(0).last_stored_tag, 1U);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

@@ -55,8 +55,7 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
   }
   if (has_increasing_tags_) {
     layout->last_stored_tag =
-        collect_recovered_tags(layout->first_connection_index,
-                               {layout->last_stored_tag, layout->last_high_priority_tag})
+        RecoveredTags{layout->last_stored_tag, layout->last_high_priority_tag, layout->passed_tag}
             .find_resume_tag();
   }
   register_connections(now);
@@ -196,14 +195,14 @@ std::size_t Group::get_member_index(std::uint64_t key) const {
 
 Status Group::flush(Duration timeout) {
   const Instant deadline = make_deadline(timeout);
-  for (Connection& connection : connections_) {
-    const Duration remaining =
-        deadline == kNever ? kNoTimeout : std::max(Duration(), deadline - read_clock());
-    if (Status status = connection.flush(remaining); !status) {
-      return status;
+  return call_unless_inherited(*runtime_, [&] {
+    FlushTargets targets;
+    for (const Connection& connection : connections_) {
+      std::ranges::copy(runtime_->begin_flush(connection.queue_index_).next_sequences,
+                        std::back_inserter(targets.next_sequences));
     }
-  }
-  return {};
+    return runtime_->finish_flush(targets, deadline);
+  });
 }
 
 }  // namespace pullwire

@@ -85,6 +85,15 @@ void ConnectionGroup::add_connection(Instant now, SenderConnection& connection) 
   }
 }
 
+void ConnectionGroup::add_tag_probe(Instant now, SenderConnection& connection) {
+  connection.mark_group_member();
+  connection.set_group_store(store_);
+  tag_ceiling_group_.add_possible_connection(connection);
+  if (lanes_) {
+    lanes_->add_connection(now, connection);
+  }
+}
+
 void ConnectionGroup::add_departed_connection(SenderConnection& connection) {
   const GroupRecord record = decode_group_record(connection.get_history().get_group_record());
   add_former_routes(connection, record.find_former_group(config_.name)->routes);

@@ -29,6 +29,8 @@ class ConnectionGroup {
 
   /// Takes a new connection that takes no keys.
   void add_connection(Instant now, SenderConnection& connection);
+  /// Takes a tag probe: see `SenderConnection::mark_tag_probe`.
+  void add_tag_probe(Instant now, SenderConnection& connection);
   /// Takes one of `GroupPlan::departed_connections`. Call it before the urgent lane is added.
   void add_departed_connection(SenderConnection& connection);
   /// Returns whether the group had `connection`.
@@ -38,6 +40,7 @@ class ConnectionGroup {
 
   const GroupConfig& get_config() const { return config_; }
   const std::string& get_name() const { return config_.name; }
+  const std::optional<UniqueId>& get_store_id() const { return store_.get_id(); }
   TagCeilingGroup& get_tag_ceiling_group() { return tag_ceiling_group_; }
   /// Null for a group without lanes.
   LaneSet* get_lanes() { return lanes_ ? &*lanes_ : nullptr; }

@@ -42,6 +42,16 @@ Error make_diagnostic_error(const GroupConfig& config, const std::string& name) 
                       name, config.name)};
 }
 
+/// `source` is a StoredConnection or a FormerGroup of the connection `name`.
+void add_last_tag(const std::string& name, const auto& source, GroupPlan& plan) {
+  if (get_connection_priority(name) == Priority::normal) {
+    plan.last_stored_tag = std::max(plan.last_stored_tag, source.last_stored_tag);
+  } else if (source.last_stored_tag >= plan.last_high_priority_tag) {
+    plan.last_high_priority_tag = source.last_stored_tag;
+    plan.passed_tag = source.passed_tag;
+  }
+}
+
 /// Without increasing tags, an application finds its last tags in `Group::get_connections`. A
 /// drained connection therefore keeps its index while no other has as high a tag.
 void list_last_tag_holders(const std::map<std::string, StoredConnection>& connections,
@@ -81,6 +91,8 @@ StoredConnection describe_connection(const RecoveredConnection& recovered) {
   }
   return {.record = decode_group_record(AttachHistory::read_group_record(recovered.attach_state)),
           .last_stored_tag = recovered.last_stored_tag,
+          .passed_tag = recovered.passed_tag,
+          .store_id = recovered.receipt_store_id,
           .completed_sequence = completed_sequence,
           .has_entries = completed_sequence != recovered.next_sequence ||
                          !recovered.outcomes.empty() || !recovered.damaged_ranges.empty()};
@@ -90,6 +102,8 @@ StoredConnection describe_connection(SenderConnection& connection) {
   const MessageLedger& ledger = connection.get_ledger();
   return {.record = decode_group_record(connection.get_history().get_group_record()),
           .last_stored_tag = ledger.get_recovered_state().last_stored_tag,
+          .passed_tag = ledger.get_recovered_passed_tag(),
+          .store_id = ledger.get_store_id(),
           .completed_sequence = ledger.get_progress().completed_sequence,
           .connection = &connection};
 }
@@ -128,10 +142,8 @@ Result<GroupPlan> plan_group(const GroupConfig& config,
                       "a key must keep its lane, so use that value or a new outbox",
                       config.lane_count, config.name, stored.record.lane_count)};
     }
-    auto& last_tag = get_connection_priority(name) == Priority::high ? plan.last_high_priority_tag
-                                                                     : plan.last_stored_tag;
     if (former_group != nullptr) {
-      last_tag = std::max(last_tag, former_group->last_stored_tag);
+      add_last_tag(name, *former_group, plan);
     }
     const bool is_owned = role == GroupRole::current || role == GroupRole::former;
     const bool has_group_messages =
@@ -149,7 +161,7 @@ Result<GroupPlan> plan_group(const GroupConfig& config,
       continue;
     }
     if (is_owned) {
-      last_tag = std::max(last_tag, stored.last_stored_tag);
+      add_last_tag(name, stored, plan);
     }
     if (role == GroupRole::former) {
       // The outbox tells the ledgers of report-only connections apart only by their names.
@@ -179,8 +191,9 @@ GroupRecord transfer_connection(SenderConnection& connection, const std::string&
     std::erase_if(record.former_groups,
                   [&](const FormerGroup& former) { return former.group_name == group_name; });
     if (!record.group_name.empty() && progress.next_sequence != 0) {
-      record.former_groups.push_back(
-          {record.group_name, record.routes, ledger.get_recovered_state().last_stored_tag});
+      record.former_groups.push_back({record.group_name, record.routes,
+                                      ledger.get_recovered_state().last_stored_tag,
+                                      ledger.get_recovered_passed_tag()});
     }
     record = {group_name, {total_route}, 0, std::move(record.former_groups)};
   }

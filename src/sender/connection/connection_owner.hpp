@@ -13,6 +13,8 @@ namespace pullwire {
 struct StoredConnection {
   GroupRecord record;
   std::optional<std::uint64_t> last_stored_tag;
+  std::optional<std::uint64_t> passed_tag;
+  std::optional<UniqueId> store_id;
   /// Every message below this has an outcome.
   std::uint64_t completed_sequence = 0;
   /// Whether the application has something to get from it, besides a rollback report.
@@ -34,6 +36,8 @@ struct GroupPlan {
   /// Of all messages that the group's present and former connections have stored for it.
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<std::uint64_t> last_high_priority_tag;
+  /// The StoredPassedTag of the connection that has `last_high_priority_tag`.
+  std::optional<std::uint64_t> passed_tag;
 };
 
 /// Returns whether a group with `config` takes the connection `name` from any earlier owner.

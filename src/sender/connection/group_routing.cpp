@@ -13,9 +13,10 @@ enum class RecordType : std::uint64_t {
   membership = 2,
   end_sequence = 3,
   lane_count = 4,
-  /// Its value has a `group_name`, routes and a `last_stored_tag`.
+  /// Its value has a `group_name`, routes and the next two.
   former_group = 5,
   last_stored_tag = 6,
+  passed_tag = 7,
 };
 
 void add_routes(const std::vector<KeyRoute>& routes, ParameterWriter<RecordType>& writer) {
@@ -43,6 +44,8 @@ FormerGroup read_former_group(ByteReader& reader) {
   read_parameters<RecordType>(reader, [&](RecordType type, ByteReader& value) {
     if (type == RecordType::last_stored_tag) {
       former.last_stored_tag = value.read_varint();
+    } else if (type == RecordType::passed_tag) {
+      former.passed_tag = value.read_varint();
     } else {
       read_common_parameter(type, value, former);
     }
@@ -132,6 +135,7 @@ std::vector<std::byte> encode_group_record(const GroupRecord& record) {
     value.add_parameter(RecordType::group_name, former.group_name);
     add_routes(former.routes, value);
     value.add_parameter(RecordType::last_stored_tag, former.last_stored_tag);
+    value.add_parameter(RecordType::passed_tag, former.passed_tag);
     writer.add_parameter(RecordType::former_group, value.take_bytes());
   }
   return writer.take_bytes();

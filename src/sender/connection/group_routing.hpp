@@ -40,8 +40,9 @@ struct FormerGroup {
 
   std::string group_name;
   std::vector<KeyRoute> routes;
-  /// Of the connection when it left.
+  /// Both are those of the connection when it left. See StoredPassedTag.
   std::optional<std::uint64_t> last_stored_tag;
+  std::optional<std::uint64_t> passed_tag;
 };
 
 /// What a connection keeps in the outbox about its owners.

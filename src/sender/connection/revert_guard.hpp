@@ -26,6 +26,8 @@ class RevertGuard {
   /// called, which is `now` if they must be updated again.
   Instant update_state(Instant now, std::span<SenderConnection* const> connections,
                        bool is_full_poll);
+  /// Connections that are not verified then wait kMaxTagHoldTime from the next call on.
+  void restart_hold() { hold_deadline_ = kNever; }
   void remove_connection(const SenderConnection& connection) {
     std::erase(flagging_connections_, &connection);
   }

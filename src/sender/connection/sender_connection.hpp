@@ -65,6 +65,14 @@ class SenderConnection {
   }
   bool is_diagnostic() const { return is_diagnostic_; }
   bool is_report_only() const { return is_report_only_; }
+  /// A *tag probe* is a report-only connection with the name of one that the outbox has for another
+  /// owner. It only learns which tags that one lacks, and stores nothing. To the receipt store, it
+  /// is a start that was killed after its attach. `group_name` is that of the owner.
+  void mark_tag_probe(std::string group_name) {
+    is_tag_probe_ = true;
+    history_.assume_group(std::move(group_name));
+  }
+  bool is_tag_probe() const { return is_tag_probe_; }
   /// See ConnectionConfig::is_removed.
   bool is_removed() const { return is_removed_; }
   /// While it is held, it attaches but does not begin to transmit.
@@ -239,6 +247,7 @@ class SenderConnection {
   std::uint64_t offered_size_ = 0;
   /// Such a connection raises no `connected` or `disconnected` event.
   bool is_report_only_;
+  bool is_tag_probe_ = false;
   bool is_held_ = false;
   bool is_suspended_ = false;
   bool is_superseded_ = false;

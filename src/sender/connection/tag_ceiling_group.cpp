@@ -38,7 +38,11 @@ void TagCeilingGroup::update_ceiling() {
 
 Instant TagCeilingGroup::update_state(Instant now, bool is_full_poll) {
   // Each reply and each refusal causes a full poll.
+  const bool was_superseded = is_superseded_;
   Instant deadline = is_full_poll && update_contest_roles() ? now : kNever;
+  if (was_superseded && !is_superseded_) {
+    restart_holds(now);
+  }
   if (!has_all_replies()) {
     deadline = std::min(deadline, check_first_replies(now));
   }
@@ -62,6 +66,7 @@ bool TagCeilingGroup::update_contest_roles() {
       first_refused = connection;
     }
   }
+  is_superseded_ = first_refused != nullptr;
   bool has_changed = false;
   for (SenderConnection* connection : connections_) {
     has_changed |= connection->set_contest_role(first_refused == nullptr ? ContestRole::none
@@ -72,13 +77,21 @@ bool TagCeilingGroup::update_contest_roles() {
   return has_changed;
 }
 
+void TagCeilingGroup::restart_holds(Instant now) {
+  revert_guard_.restart_hold();
+  if (!has_all_replies()) {
+    is_holding_ = true;
+    hold_deadline_ = now + kMaxTagHoldTime;
+    for (SenderConnection* connection : connections_) {
+      connection->set_held(true);
+    }
+  }
+}
+
 Instant TagCeilingGroup::check_first_replies(Instant now) {
   std::size_t reply_count = 0;
   for (SenderConnection* connection : possible_connections_) {
-    // The store never learns the group of a report-only connection, and lists it at every start.
-    const AttachHistory& history = connection->get_history();
-    reply_count +=
-        (connection->is_report_only() ? history.has_attached() : history.has_reply()) ? 1 : 0;
+    reply_count += connection->get_history().has_reply() ? 1 : 0;
   }
   for (SenderConnection* connection : connections_) {
     reply_count += connection->get_history().has_reply() ? 1 : 0;

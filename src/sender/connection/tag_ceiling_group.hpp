@@ -40,6 +40,8 @@ class TagCeilingGroup {
   }
   /// Returns whether it has changed a ContestRole.
   bool update_contest_roles();
+  /// Gives the connections that have yielded a whole kMaxTagHoldTime to attach again.
+  void restart_holds(Instant now);
   Instant check_first_replies(Instant now);
   /// A later attach raises the ceiling of its connection if the sender's memory was reverted.
   void share_ceiling(Instant now);
@@ -56,6 +58,7 @@ class TagCeilingGroup {
   std::size_t reply_count_ = 0;
   Instant hold_deadline_ = kNever;
   bool is_holding_ = true;
+  bool is_superseded_ = false;
   /// Whether the hold has ended without all first replies, until they have come.
   bool flags_all_tags_ = false;
   RevertGuard revert_guard_;

@@ -448,6 +448,20 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   store_state(now);
 }
 
+void AttachHistory::apply_probe_reply(const AttachReply& reply) {
+  has_reply_ = true;
+  std::optional<std::uint64_t> max_tag = std::max(reply.unlisted_tag, reply.max_handed_tag);
+  bool is_behind = max_tag > ledger_.get_recovered_state().last_stored_tag;
+  for (const StreamPosition& position : reply.positions) {
+    max_tag = std::max(max_tag, position.max_tag);
+    is_behind |= position.settled_end > recovered_end_ ||
+                 !context_.recovered_stream_ids.contains(position.tags.stream_id);
+  }
+  if (is_behind && max_tag > 0U) {
+    state_.missing_tag = std::max(state_.missing_tag, max_tag);
+  }
+}
+
 bool AttachHistory::add_verdict(SequenceRange sequences, Verdict verdict) {
   auto& [first_sequence, refused, unknown] = state_.verdicts;
   sequences.begin = std::max(sequences.begin, first_sequence);

@@ -28,6 +28,9 @@ class AttachHistory {
   AttachRequest make_request(bool is_diagnostic);
   /// Takes the reply to the latest request that was not a diagnostic.
   void apply_reply(Instant now, const AttachReply& reply);
+  /// For a tag probe, whose ledger has no earlier stream. Sets `get_missing_tag`, and stores
+  /// nothing.
+  void apply_probe_reply(const AttachReply& reply);
   /// Call it before the ledger gets `runs`, so that no outcome is synced without its verdict.
   void record_verdicts(Instant now, std::span<const OutcomeRun> runs);
   /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
@@ -88,15 +91,14 @@ class AttachHistory {
   void store_group_record(Instant now, std::vector<std::byte> record);
   /// See AttachRequest::is_group_assumed.
   void mark_group_assumed() { is_group_assumed_ = true; }
+  /// Like `join_group` and `mark_group_assumed`, but stores nothing.
+  void assume_group(std::string group_name) {
+    group_name_ = std::move(group_name);
+    mark_group_assumed();
+  }
   void confirm_group() { is_group_assumed_ = false; }
-  /// Returns whether this start or an earlier one has had a reply.
-  bool has_attached() const { return state_.owner_token.has_value(); }
   /// Returns the highest tag of this connection that the outbox has lacked.
   const std::optional<std::uint64_t>& get_missing_tag() const { return state_.missing_tag; }
-  /// Returns that tag for a connection that is not open.
-  static std::optional<std::uint64_t> read_missing_tag(std::span<const std::byte> attach_state) {
-    return decode_state(attach_state).missing_tag;
-  }
   /// Returns, once, the `AttachReply::group_connections` of the latest reply that had any.
   std::vector<std::string> take_group_connections() {
     return std::exchange(group_connections_, {});
