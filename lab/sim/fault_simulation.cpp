@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "lab/sim/backlog_oracle.hpp"
+#include "lab/sim/configuration_simulation.hpp"
 #include "lab/sim/fault_injector.hpp"
 #include "lab/sim/lane_oracle.hpp"
 #include "lab/sim/member_list_faults.hpp"
@@ -271,6 +272,9 @@ FaultRun::FaultRun(std::uint64_t seed, TraceLevel trace_level)
 }  // namespace
 
 FaultResult simulate_faults(std::uint64_t seed, TraceLevel trace_level) {
+  if (has_configuration_changes(seed)) {
+    return simulate_configurations(seed, trace_level);
+  }
   FaultRun run(seed, trace_level);
   auto& [snapshots, world, random, result, injector] = run;
   const WorldConfig& config = world.get_config();

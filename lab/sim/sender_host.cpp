@@ -216,6 +216,14 @@ Instant SenderHost::run_iteration() {
 }
 
 void SenderHost::check_group_store() {
+  const SenderCore& core = instance_->core;
+  for (std::uint32_t index = 0; index < core.count_connections(); ++index) {
+    const std::optional<UniqueId> id = core.get_receipt_store_id(index);
+    const std::optional<std::uint32_t> lane_index = core.find_own_urgent_lane(index);
+    if (id && lane_index && core.get_receipt_store_id(*lane_index).value_or(*id) != id) {
+      environment_.report_violation("P1: a connection's two classes use two receipt stores");
+    }
+  }
   std::optional<UniqueId> first_id;
   for (std::uint32_t index = 0; config_.is_group && index < instance_->core.count_connections();
        ++index) {

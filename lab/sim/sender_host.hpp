@@ -56,6 +56,8 @@ class SenderHost final : public Host {
   void begin_close();
   bool is_closing() const { return instance_->is_closing; }
   void set_greed(const Greed& greed) { greed_ = greed; }
+  /// Applies from the next start.
+  void set_outbox_name(std::string name) { config_.outbox_name = std::move(name); }
   /// From the next start on, the connections are the members of one group.
   void join_group() { config_.is_group = true; }
   /// From the next start on, the group lacks its last member.
@@ -114,7 +116,8 @@ class SenderHost final : public Host {
   Instant transmit_packets(Instant now);
   void start_outbox_commit();
   void schedule_outbox_request();
-  /// Reports a violation if the connections of a group transmit to two receipt stores.
+  /// Reports a violation if the connections of a group, or a connection and its urgent lane,
+  /// transmit to two receipt stores.
   void check_group_store();
   void notify_application();
 

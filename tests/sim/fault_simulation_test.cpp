@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "lab/sim/configuration_simulation.hpp"
 #include "lab/sim/random_world.hpp"
 
 namespace pullwire::sim {
@@ -38,6 +39,12 @@ INSTANTIATE_TEST_SUITE_P(Priorities, QuickSeedsTest,
                                          kFirstRevertSeed + kFirstPrioritySeed),
                          testing::PrintToStringParamName());
 
+INSTANTIATE_TEST_SUITE_P(Configurations, QuickSeedsTest,
+                         testing::Range(kFirstConfigurationSeed,
+                                        kFirstConfigurationSeed + 20 * kSeedsPerTest,
+                                        kSeedsPerTest),
+                         testing::PrintToStringParamName());
+
 class RegressionSeedTest : public testing::TestWithParam<std::uint64_t> {};
 
 TEST_P(RegressionSeedTest, KeepsEveryGuarantee) {
@@ -59,6 +66,14 @@ INSTANTIATE_TEST_SUITE_P(
                     520045437, 520054114, 1000000802342, 500000010607, 500000010953, 930028794,
                     930094093),
     testing::PrintToStringParamName());
+
+// See journal/connection-owners.md.
+INSTANTIATE_TEST_SUITE_P(Configurations, RegressionSeedTest,
+                         testing::Values(kFirstConfigurationSeed + 360,
+                                         kFirstConfigurationSeed + 3339,
+                                         kFirstConfigurationSeed + 4305,
+                                         kFirstConfigurationSeed + 4945),
+                         testing::PrintToStringParamName());
 
 // See WorldVariant.
 INSTANTIATE_TEST_SUITE_P(Variants, RegressionSeedTest, testing::Range<std::uint64_t>(960, 980),

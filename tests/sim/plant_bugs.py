@@ -32,6 +32,7 @@ class Bug:
     # A filter for the directed tests that must catch it. Without one, a random seed must.
     test: str | None = None
     test_program: str = "sim_tests"
+    first_seed: int = 1
     is_sample: bool = False
 
     def get_program(self) -> str:
@@ -76,12 +77,14 @@ def build_program(build_directory: Path, bug: Bug, output_directory: Path) -> Pa
     return program
 
 
-def find_failure(program: Path, test: str | None, seed_count: int, job_count: int) -> str | None:
+def find_failure(
+    program: Path, test: str | None, first_seed: int, seed_count: int, job_count: int
+) -> str | None:
     """Return the first failing test that matches `test`, or without one the first failing seed."""
     if test:
         command = [str(program), f"--gtest_filter={test}", "--gtest_fail_fast"]
     else:
-        command = [str(program), "faults", "--max-failures=1"]
+        command = [str(program), "faults", "--max-failures=1", f"--first-seed={first_seed}"]
         command += [f"--count={seed_count}", f"--jobs={job_count}"]
     result = subprocess.run(command, capture_output=True, text=True)
     if result.returncode == 0:
@@ -95,7 +98,7 @@ def find_failure(program: Path, test: str | None, seed_count: int, job_count: in
 def plant_bug(build_directory: Path, seed_count: int, bug: Bug) -> str | None:
     with tempfile.TemporaryDirectory() as directory:
         program = build_program(build_directory, bug, Path(directory))
-        return find_failure(program, bug.test, seed_count, job_count=1)
+        return find_failure(program, bug.test, bug.first_seed, seed_count, job_count=1)
 
 
 def main() -> int:
@@ -108,12 +111,14 @@ def main() -> int:
     arguments = parser.parse_args()
     bugs = load_bugs(arguments.names, arguments.sample)
     build_directory = arguments.build.resolve()
-    checks = {(bug.get_program(), bug.test) for bug in bugs.values()}
+    checks = {(bug.get_program(), bug.test, bug.first_seed) for bug in bugs.values()}
     build = ["ninja", "-C", str(build_directory), f"-j{arguments.jobs}"]
-    subprocess.run([*build, *(name for name, _ in checks)], check=True, stdout=subprocess.DEVNULL)
-    for program, test in checks:
+    subprocess.run(
+        [*build, *(name for name, _, _ in checks)], check=True, stdout=subprocess.DEVNULL
+    )
+    for program, test, first_seed in checks:
         path = build_directory / "bin" / program
-        if failure := find_failure(path, test, arguments.count, arguments.jobs):
+        if failure := find_failure(path, test, first_seed, arguments.count, arguments.jobs):
             sys.exit(f"the unchanged build fails: {failure}")
 
     missed_count = 0
