@@ -46,9 +46,12 @@ func (cache *nameCache) read(source *C.char) string {
 	return cache.name
 }
 
+// readPayload never returns nil, which an SQL driver would store as NULL.
+func readPayload(data unsafe.Pointer, size C.size_t) []byte { return C.GoBytes(data, C.int(size)) }
+
 func (reader *messageReader) read(source *C.pullwire_message) MessageData {
 	return MessageData{
-		Payload:        readBytes(unsafe.Pointer(source.payload), source.size),
+		Payload:        readPayload(unsafe.Pointer(source.payload), source.size),
 		ID:             readMessageID(source.id),
 		SenderName:     reader.senderName.read(source.sender_name),
 		ConnectionName: reader.connectionName.read(source.connection_name),

@@ -65,7 +65,7 @@ func readOutboxEntry(source *C.pullwire_outbox_entry) OutboxEntry {
 		HasTag:          bool(source.has_tag),
 		Unordered:       bool(source.unordered),
 		Pending:         bool(source.pending),
-		Payload:         readBytes(source.payload, source.size),
+		Payload:         readPayload(source.payload, source.size),
 		HasPayload:      bool(source.has_payload),
 		Headers:         readSlice(source.headers, source.header_count, readHeader),
 		Outcome:         readOutcome(source.outcome),

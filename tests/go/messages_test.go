@@ -41,7 +41,7 @@ func TestPayloadMayBeEmptyOrPartOfAStructWithPointers(t *testing.T) {
 	for _, payload := range [][]byte{nil, record.payload[:]} {
 		must(pair.Connection.Send(ctx, payload, pullwire.SendOptions{}))
 		message := must(pair.Receiver.Receive(ctx))
-		expectEqual(t, message.Payload, payload)
+		expectEqual(t, message.Payload, append([]byte{}, payload...))
 		check(message.ConsumeWithReply(payload))
 	}
 }
