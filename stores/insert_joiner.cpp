@@ -43,6 +43,7 @@ void InsertJoiner::add_row(std::string_view text, Row parameters) {
   }
   if (!statement_ || parameters.size() != statement_->get_parameter_count()) {
     flush_rows();
+    has_unprobed_rows_ = true;
     queue_statement_({text_, std::move(parameters)});
     return;
   }
@@ -56,7 +57,11 @@ void InsertJoiner::add_row(std::string_view text, Row parameters) {
 
 void InsertJoiner::flush_rows() {
   queue_rows();
-  valid_probes_.clear();
+  while (!due_probes_.empty()) {
+    queue_statement_({.text = std::move(due_probes_.extract(due_probes_.begin()).value()),
+                      .is_instant = true,
+                      .is_probe = true});
+  }
 }
 
 void InsertJoiner::queue_rows() {
@@ -67,8 +72,16 @@ void InsertJoiner::queue_rows() {
   }
   byte_count_ = 0;
   const auto array_count = static_cast<std::size_t>(std::ranges::count(has_values, true));
-  if (!statement_ || rows.size() <= 1 || array_count == 0 ||
-      is_probe_refused_(statement_->get_rule_probe())) {
+  if (!statement_ || rows.empty()) {
+    return;
+  }
+  const std::string* probe = find_probe_(statement_->get_table_name());
+  if (probe != nullptr) {
+    due_probes_.insert(*probe);
+    probed_tables_.insert(statement_->get_table_name());
+  }
+  has_unprobed_rows_ = has_unprobed_rows_ || probe == nullptr;
+  if (probe == nullptr || !may_join_ || rows.size() == 1 || array_count == 0) {
     for (Row& row : rows) {
       queue_statement_({text_, std::move(row)});
     }
@@ -82,16 +95,14 @@ void InsertJoiner::queue_rows() {
       }
     }
   }
-  if (valid_probes_.insert(statement_->get_rule_probe()).second) {
-    queued_probes_.insert(statement_->get_rule_probe());
-    queue_statement_({.text = statement_->get_rule_probe(), .is_probe = true});
-  }
+  has_joined_rows_ = true;
   queue_statement_(
       {.text = statement_->format_array_statement(has_values), .batch = std::move(rows)});
 }
 
-bool InsertJoiner::has_met_rule() const {
-  return std::ranges::any_of(queued_probes_, is_probe_refused_);
+bool InsertJoiner::has_failed_probe() const {
+  return std::ranges::any_of(
+      probed_tables_, [this](const std::string& name) { return find_probe_(name) == nullptr; });
 }
 
 }  // namespace pullwire::sql

@@ -8,34 +8,42 @@
 
 namespace pullwire::sql {
 
-/// Joins consecutive rows that have the same text. It reorders none, since a default or a trigger
-/// may depend on the rows of another table. Not thread-safe.
+/// Joins consecutive rows that have the same text. It reorders none, since a default may depend on
+/// the rows of another table. A *probe* follows the rows of each table, and fails the transaction
+/// unless joining them is equivalent. Not thread-safe.
 class InsertJoiner {
  public:
-  /// `is_probe_refused` is `Connection::has_refused_probe`.
+  /// `find_probe` is `Connection::find_table_probe`. Without `may_join`, it only adds the probes.
   InsertJoiner(std::function<void(Statement)> queue_statement,
-               std::function<bool(const std::string&)> is_probe_refused)
+               std::function<const std::string*(const std::string&)> find_probe, bool may_join)
       : queue_statement_(std::move(queue_statement)),
-        is_probe_refused_(std::move(is_probe_refused)) {}
+        find_probe_(std::move(find_probe)),
+        may_join_(may_join) {}
 
   /// A statement that cannot be joined is passed on as it is, after the collected rows.
   void add_row(std::string_view text, Row parameters);
-  /// Passes on the collected rows. Call it before any other statement is queued.
+  /// Passes on the collected rows and their probes. Call it before any other statement is queued,
+  /// which may change `search_path`.
   void flush_rows();
-  /// Whether the transaction has failed because rows were joined for a table with a rule. The next
-  /// transaction of its connection does not join them.
-  bool has_met_rule() const;
+  /// Whether a probe has failed the transaction. The next one of its connection does not join the
+  /// rows of that table.
+  bool has_failed_probe() const;
+  bool has_joined_rows() const { return has_joined_rows_; }
+  /// Whether it has passed on a statement that no probe covers.
+  bool has_unprobed_rows() const { return has_unprobed_rows_; }
 
  private:
   bool can_join_row(const Row& row) const;
   void queue_rows();
 
   std::function<void(Statement)> queue_statement_;
-  std::function<bool(const std::string&)> is_probe_refused_;
-  std::set<std::string> queued_probes_;
-  /// Those since the latest other statement, which may have changed `search_path`. A probe locks
-  /// its table, so no other transaction can add a rule.
-  std::set<std::string> valid_probes_;
+  std::function<const std::string*(const std::string&)> find_probe_;
+  bool may_join_;
+  bool has_joined_rows_ = false;
+  bool has_unprobed_rows_ = false;
+  std::set<std::string> probed_tables_;
+  /// The probes that `flush_rows` passes on.
+  std::set<std::string> due_probes_;
   /// The text of the latest row, and its statement if it can be joined.
   std::string text_;
   std::optional<InsertStatement> statement_;

@@ -100,6 +100,17 @@ class TokenReader {
   std::span<const Token> tokens_;
 };
 
+/// Returns whether the comma at `index` separates the fields of a row constructor without ROW. Only
+/// VALUES converts one to the composite type of its column.
+bool is_in_row_constructor(std::span<const Token> tokens, std::size_t index) {
+  for (int depth = 1; depth != 0;) {
+    const std::string_view text = tokens[--index].text;
+    depth += static_cast<int>(text == ")" || text == "]");
+    depth -= static_cast<int>(text == "(" || text == "[");
+  }
+  return tokens[index].text == "(" && !tokens[index - 1].is_name();
+}
+
 /// Returns whether the token at `index` means the same in a joined statement. It is one of the
 /// expressions, and `depth` counts the parentheses and brackets around it.
 bool is_joinable_token(std::span<const Token> tokens, std::size_t index, int depth) {
@@ -115,6 +126,9 @@ bool is_joinable_token(std::span<const Token> tokens, std::size_t index, int dep
     const bool is_cast = (has_text(index + 1, ":") && has_text(index + 2, ":")) ||
                          (has_text(index - 2, "cast") && has_text(index + 1, "as"));
     return parse_parameter_number(token.text) != 0 && (is_whole_expression || is_cast);
+  }
+  if (token.text == ",") {
+    return depth == 1 || !is_in_row_constructor(tokens, index);
   }
   // `(argument).name` calls a function too.
   if (token.text == "." && (has_text(index - 1, ")") || has_text(index - 1, "]"))) {
@@ -157,11 +171,8 @@ std::optional<InsertStatement> InsertStatement::parse(std::string_view text) {
 
   InsertStatement statement;
   statement.head_ = text.substr(0, keyword->offset);
-  // ON CONFLICT is refused for a rule with an action, except on an updatable view. WITH is refused
-  // there, and RETURNING for DO INSTEAD NOTHING.
-  statement.rule_probe_ = "WITH probe AS (" +
-                          std::string(text.substr(0, table->offset + table->text.size())) +
-                          " DEFAULT VALUES ON CONFLICT DO NOTHING RETURNING 1) SELECT";
+  statement.table_name_ =
+      text.substr(tokens[2].offset, table->offset + table->text.size() - tokens[2].offset);
   std::size_t segment_offset = opening->offset + 1;
   for (int depth = 1; depth != 0;) {
     const Token* token = reader.take_token();

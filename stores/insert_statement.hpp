@@ -12,9 +12,9 @@ namespace pullwire::sql {
 class InsertStatement {
  public:
   /// Returns nothing for any other form, and for expressions that would change their meaning: those
-  /// with a subquery, DEFAULT, a function call, or a parameter that is an operand without a cast.
-  /// It also declines comments, backslashes and dollar quotes, whose ends only a full lexer could
-  /// find.
+  /// with a subquery, DEFAULT, a function call, a row constructor, or a parameter that is an
+  /// operand without a cast. It also declines comments, backslashes and dollar quotes, whose ends
+  /// only a full lexer could find.
   static std::optional<InsertStatement> parse(std::string_view text);
 
   /// Returns the highest n of the parameters $n.
@@ -22,9 +22,8 @@ class InsertStatement {
   /// Returns the statement that takes an array for each parameter whose element of `has_values` is
   /// true, in that order, and NULL for the others. `has_values` covers `get_parameter_count`.
   std::string format_array_statement(const std::vector<bool>& has_values) const;
-  /// Returns a statement that PostgreSQL refuses to parse if a rule would rewrite this one, also
-  /// through a view. A rule's action runs once for each statement, so joining would change it.
-  const std::string& get_rule_probe() const { return rule_probe_; }
+  /// Returns it as the statement spells it.
+  const std::string& get_table_name() const { return table_name_; }
 
  private:
   struct Segment {
@@ -37,7 +36,7 @@ class InsertStatement {
   std::string head_;
   std::vector<Segment> expressions_;
   std::string tail_;
-  std::string rule_probe_;
+  std::string table_name_;
   std::size_t parameter_count_ = 0;
 };
 

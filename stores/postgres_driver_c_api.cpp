@@ -88,6 +88,11 @@ void pullwire_sql_call_add_warning(pullwire_sql_call* call, const pullwire_sql_e
   store_in_call(call, [&] { call->warnings.push_back(read_report(warning)); });
 }
 
+void pullwire_sql_call_set_session(pullwire_sql_call* call, int64_t process_id,
+                                   int needs_deallocation) {
+  store_in_call(call, [&] { call->session = {process_id, needs_deallocation != 0}; });
+}
+
 pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver* driver,
                                                        const pullwire_consumer_options* options,
                                                        pullwire_consumer** consumer) {
@@ -114,6 +119,27 @@ uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transac
 
 int pullwire_postgres_has_transaction_end(const char* text, size_t size) {
   return text != nullptr && postgres::has_transaction_end({text, size}) ? 1 : 0;
+}
+
+int pullwire_transaction_has_session_guard(const pullwire_transaction* transaction) {
+  const postgres::DriverConnection* connection = find_connection(transaction);
+  return connection != nullptr && connection->needs_session_guard() ? 1 : 0;
+}
+
+pullwire_status pullwire_transaction_require_session_guard(pullwire_transaction* transaction) {
+  return call_guarded([&]() -> Status {
+    dereference(find_connection(transaction), "the driver of transaction").require_session_guard();
+    const Result<void*> result = transaction->transaction.get_native_handle();
+    return result ? Status() : result.error();
+  });
+}
+
+pullwire_status pullwire_transaction_set_statement_error(pullwire_transaction* transaction,
+                                                         const pullwire_sql_error* error) {
+  return call_guarded([&] {
+    dereference(find_connection(transaction), "the driver of transaction")
+        .set_statement_error(read_report(error));
+  });
 }
 
 pullwire_status pullwire_transaction_fail(pullwire_transaction* transaction,

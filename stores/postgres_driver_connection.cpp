@@ -11,7 +11,6 @@
 namespace pullwire::postgres {
 namespace {
 
-constexpr std::string_view kInFailedTransaction = "25P02";
 constexpr std::chrono::microseconds kMinReplicaPollInterval{500};
 /// Has no row if the server has the start time $2 and no synchronous replicas. Otherwise it has the
 /// WAL position $1 (0 selects the current one), whether the role sees the replicas' positions,
@@ -32,19 +31,15 @@ constexpr const char* kCheckReplicas = R"sql(
                                    AND current_setting('max_wal_senders') <> '0')
         OFFSET 0) AS settings)sql";
 
-/// Runs before the driver's commit, whose failure would return the session to a pooler while the
-/// guard has it read-only. It is equivalent to the commit's checks only without the application's
-/// deferrable triggers: their writes would be checked after each statement instead of at the end.
+/// A failed COMMIT would return the session to a pooler while its guard has it read-only. This is
+/// equivalent to the commit's checks only without the application's deferrable triggers: their
+/// writes would be checked after each statement instead of at the end.
 constexpr const char* kCheckBuiltInConstraints = R"(
   DO $$ BEGIN
     IF NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgdeferrable AND NOT tgisinternal) THEN
       SET CONSTRAINTS ALL IMMEDIATE;
     END IF;
   END $$)";
-
-bool begins_transaction(const sql::Statement& statement) {
-  return statement.text.starts_with("BEGIN");
-}
 
 bool ends_transaction(const sql::Statement& statement) {
   return statement.text == "COMMIT" || statement.text == "ROLLBACK";
@@ -95,10 +90,7 @@ Result<std::vector<sql::Row>> DriverConnection::run_statements(
   if (rows && commit_warning_ && has_commit(statements)) {
     rows = *commit_warning_;
   }
-  const auto is_prepare_commit = [&](const sql::Statement& statement) {
-    return statement.text == dialect_.prepare_commit;
-  };
-  if (rows && driver_.reports_warnings == 0 && std::ranges::any_of(statements, is_prepare_commit)) {
+  if (rows && driver_.reports_warnings == 0 && has_durable_commit(statements)) {
     if (const Status status = wait_for_replicas(); !status) {
       rows = Error{ErrorCode::storage, status.error().message};
     }
@@ -108,6 +100,10 @@ Result<std::vector<sql::Row>> DriverConnection::run_statements(
     return Error{rows.error().code, application_error_->message + "; " + rows.error().message};
   }
   return rows;
+}
+
+bool DriverConnection::has_durable_commit(Statements statements) const {
+  return std::ranges::count(statements, dialect_.prepare_commit, &sql::Statement::text) != 0;
 }
 
 Result<std::vector<sql::Row>> DriverConnection::run_in_order(Statements statements) {
@@ -125,6 +121,10 @@ Result<std::vector<sql::Row>> DriverConnection::run_in_order(Statements statemen
       return status.error();
     }
     has_driver_transaction_ = has_transaction_block_ = true;
+    script_prefix_ = session_.get_description().needs_deallocation ? "DEALLOCATE ALL" : "";
+    if (status = append_transaction_settings(script_prefix_); !status) {
+      return status.error();
+    }
     statements = {begin + 1, statements.end()};
   }
   if (statements.empty()) {
@@ -132,19 +132,13 @@ Result<std::vector<sql::Row>> DriverConnection::run_in_order(Statements statemen
   }
   const sql::Statement& last = statements.back();
   const Statements others = statements.first(statements.size() - 1);
-  if (has_driver_transaction_ && last.text == "COMMIT") {
-    std::vector<sql::Statement> script(others.begin(), others.end());
-    script.push_back({.text = kCheckBuiltInConstraints, .is_instant = true});
-    if (const Status status = run_scripts(script); !status) {
-      return status.error();
-    }
-    has_driver_transaction_ = has_transaction_block_ = false;
-    return make_result(run_callback(driver_.commit));
+  if (has_driver_transaction_ && has_durable_commit(statements)) {
+    return make_result(commit_apply(statements));
   }
   if (last.has_unused_rows || !returns_rows(last.text)) {
     return make_result(run_scripts(statements));
   }
-  if (!has_transaction_block_ && !others.empty() &&
+  if (!has_transaction_block_ && (!others.empty() || is_pooled()) &&
       std::ranges::none_of(others, begins_transaction)) {
     return run_implicit_transaction(others, last);
   }
@@ -184,6 +178,21 @@ Status DriverConnection::wait_for_replicas() {
   }
 }
 
+Status DriverConnection::commit_apply(Statements statements) {
+  // Behind a pooler, only this script is sure to reach the session of the COMMIT afterwards. The
+  // driver's `commit` needs a transaction.
+  std::vector<sql::Statement> script(statements.begin(), statements.end());
+  if (is_pooled() && needs_session_guard()) {
+    script.insert(std::ranges::find(script, "COMMIT", &sql::Statement::text),
+                  {kCheckBuiltInConstraints});
+  }
+  script.push_back({"BEGIN"});
+  const Status status = run_scripts(script);
+  has_transaction_block_ = false;
+  has_driver_transaction_ = !status;
+  return status ? run_callback(driver_.commit) : status;
+}
+
 Status DriverConnection::roll_back_apply(Statements statements) {
   // Behind a pooler, only one script is sure to reach one session. The driver's `rollback` needs a
   // transaction, which without the COMMIT would include the statements before its BEGIN.
@@ -195,6 +204,11 @@ Status DriverConnection::roll_back_apply(Statements statements) {
   return status ? run_callback(driver_.rollback) : status;
 }
 
+Status DriverConnection::append_transaction_settings(std::string& script) const {
+  const sql::Statement* settings = get_transaction_settings();
+  return settings != nullptr ? append_to_script(*settings, script) : Status();
+}
+
 Status DriverConnection::run_scripts(Statements statements) {
   while (!statements.empty()) {
     auto end = std::ranges::find_if(statements, [](const sql::Statement& statement) {
@@ -204,13 +218,21 @@ Status DriverConnection::run_scripts(Statements statements) {
                                   : std::find_if_not(end + 1, statements.end(),
                                                      std::mem_fn(&sql::Statement::is_instant));
     const Statements part(statements.begin(), end);
-    std::string script;
+    std::string script = std::exchange(script_prefix_, {});
+    // A script without BEGIN is one transaction.
+    Status status = has_transaction_block_ || std::ranges::any_of(part, begins_transaction)
+                        ? Status()
+                        : append_transaction_settings(script);
     for (const sql::Statement& statement : part) {
-      if (Status status = append_to_script(statement, script); !status) {
-        return status;
+      status = status ? append_to_script(statement, script) : status;
+      if (status && begins_transaction(statement)) {
+        status = append_transaction_settings(script);
       }
       has_transaction_block_ =
           begins_transaction(statement) || (has_transaction_block_ && !ends_transaction(statement));
+    }
+    if (!status) {
+      return status;
     }
     const auto call =
         run_call([script = std::move(script)](const pullwire_sql_driver& driver,

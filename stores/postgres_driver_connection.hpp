@@ -34,12 +34,21 @@ class DriverConnection final : public ServerConnection {
   using Statements = std::span<const sql::Statement>;
   using TransactionCallback = decltype(pullwire_sql_driver::begin);
 
+  std::optional<std::int64_t> get_startup_process_id() const override {
+    return session_.get_description().process_id;
+  }
+  bool has_transaction() const override { return has_transaction_block_; }
+
+  bool has_durable_commit(Statements statements) const;
   Result<std::vector<sql::Row>> run_in_order(Statements statements);
   /// Returns once the synchronous replicas have all earlier commits. A commit whose own wait was
   /// cancelled succeeds with only a warning, so a driver without warnings needs this proof.
   Status wait_for_replicas();
+  /// `statements` have the COMMIT, and the driver's transaction is open.
+  Status commit_apply(Statements statements);
   /// `statements` begin with ROLLBACK, and the driver's transaction is open.
   Status roll_back_apply(Statements statements);
+  Status append_transaction_settings(std::string& script) const;
   /// Ends a script after each statement whose success must be known if a later one fails.
   Status run_scripts(Statements statements);
   Result<std::vector<sql::Row>> run_query(const sql::Statement& statement);
@@ -57,6 +66,8 @@ class DriverConnection final : public ServerConnection {
   std::optional<Error> commit_warning_;
   std::optional<ErrorReport> application_error_;
   std::uint64_t lent_connection_ = 0;
+  /// The statements that follow the driver's `begin`, until the next script.
+  std::string script_prefix_;
   /// Identifies the server that has answered `verify_session` or the latest `wait_for_replicas`.
   sql::Value server_start_time_;
   /// Whether the driver's `begin` was called, and neither its `commit` nor its `rollback`.

@@ -36,6 +36,7 @@ struct DriverSession::State {
     std::unique_lock lock(mutex);
     if (is_open) {
       connection = opened;
+      description = call.session;
       phase = phase == Phase::opening ? Phase::open : phase;
       spare_deadline = make_deadline(callbacks.statement_timeout);
       changed.notify_all();
@@ -112,6 +113,8 @@ struct DriverSession::State {
   std::condition_variable changed;
   Phase phase = Phase::opening;
   std::uint64_t connection = 0;
+  /// Constant once it is open.
+  SessionDescription description;
   /// Why it did not open, or was aborted.
   std::optional<Error> failure;
   Request request;
@@ -173,6 +176,10 @@ std::uint64_t DriverSession::lend_connection() {
 Status DriverSession::get_status() const {
   const std::scoped_lock lock(state_->mutex);
   return state_->failure ? Status(*state_->failure) : Status();
+}
+
+const SessionDescription& DriverSession::get_description() const {
+  return state_->description;
 }
 
 DriverConnector::~DriverConnector() {

@@ -9,11 +9,22 @@
 #include "pullwire/sql_driver.h"
 #include "sql_connection.hpp"
 
+namespace pullwire::postgres {
+
+/// The arguments of `pullwire_sql_call_set_session`.
+struct SessionDescription {
+  std::optional<std::int64_t> process_id;
+  bool needs_deallocation = false;
+};
+
+}  // namespace pullwire::postgres
+
 // NOLINTNEXTLINE(readability-identifier-naming): the C header names this type.
 struct pullwire_sql_call {
   std::optional<std::string> result;
   std::optional<pullwire::postgres::ErrorReport> error;
   std::vector<pullwire::postgres::ErrorReport> warnings;
+  pullwire::postgres::SessionDescription session;
 };
 
 namespace pullwire::postgres {
@@ -46,6 +57,7 @@ class DriverSession {
   std::uint64_t lend_connection();
   /// Fails if the connection was aborted.
   Status get_status() const;
+  const SessionDescription& get_description() const;
 
  private:
   std::shared_ptr<State> state_;

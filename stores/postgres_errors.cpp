@@ -4,6 +4,7 @@
 #include <array>
 
 #include "postgres_location.hpp"
+#include "postgres_write_checks.hpp"
 
 namespace pullwire::postgres {
 namespace {
@@ -124,7 +125,25 @@ bool is_disk_error(const ErrorReport& report) {
   return state == kDiskFull || state == kIoError;
 }
 
+bool is_ambiguous_error(const ErrorReport& report) {
+  // Extensions such as pgcrypto and PostGIS report a malformed value with the first two.
+  constexpr std::string_view kExternalRoutineError = "39000";
+  constexpr std::string_view kInternalError = "XX000";
+  constexpr std::string_view kFeatureNotSupported = "0A000";
+  const std::string_view state = report.state;
+  return state == kExternalRoutineError || state == kInternalError ||
+         (state == kFeatureNotSupported && report.source_file != "plancache.c");
+}
+
+bool is_failed_check(const ErrorReport& report) {
+  constexpr std::string_view kUndefinedObject = "42704";
+  return report.state == kUndefinedObject && find_check_reason(report.message);
+}
+
 Error convert_error(const ErrorReport& report) {
+  if (is_failed_check(report)) {
+    return make_postgres_error(find_check_reason(report.message).value_or(""));
+  }
   if (report.state == kStoreIsCopyState) {
     return make_postgres_error(report.message, ErrorCode::store_mismatch);
   }

@@ -8,6 +8,8 @@
 
 namespace pullwire::postgres {
 
+inline constexpr std::string_view kInFailedTransaction = "25P02";
+
 /// An error or a warning. The fields that the server or the driver has not reported are empty.
 struct ErrorReport {
   /// The SQLSTATE.
@@ -28,6 +30,10 @@ bool is_disk_error(const ErrorReport& report);
 bool is_commit_warning(const ErrorReport& warning);
 /// Other statements ignore such a warning. The ROLLBACK after a failed COMMIT gets one.
 bool has_commit(std::span<const sql::Statement> statements);
+/// Whether `convert_error` blames the database for the error, although a value can cause it too.
+bool is_ambiguous_error(const ErrorReport& report);
+/// Whether a query of postgres_write_checks.hpp has refused the transaction.
+bool is_failed_check(const ErrorReport& report);
 /// The code is `invalid_argument` if the values of a statement can cause the error.
 Error convert_error(const ErrorReport& report);
 

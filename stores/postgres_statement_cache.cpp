@@ -1,8 +1,6 @@
 #include "postgres_statement_cache.hpp"
 
 #include <algorithm>
-#include <array>
-#include <cstring>
 #include <utility>
 
 #include "sql_transaction.hpp"
@@ -18,28 +16,34 @@ constexpr std::size_t kMaxTextSize = 8_KiB;
 constexpr std::chrono::seconds kMaxPlanAge{1};
 constexpr std::string_view kUnknownStatementName = "26000";
 
-/// The server converts these literals to a time when it prepares the statement.
-bool has_relative_time(const std::string& text) {
-  constexpr std::array kLiterals{"'now'", "'today", "'tomorrow", "'yesterday"};
-  return std::ranges::any_of(kLiterals, [&](const char* literal) {
-    return ::strcasestr(text.c_str(), literal) != nullptr;
-  });
+/// The server converts a literal when it prepares the statement, with the time and the settings of
+/// that moment. This also finds the quotes in names and comments.
+bool may_have_literal(const std::string& text) {
+  for (std::size_t index = 0; (index = text.find_first_of("'$", index)) != std::string::npos;) {
+    if (text[index++] == '\'' || text[index] < '0' || text[index] > '9') {
+      return true;
+    }
+  }
+  return false;
 }
 
-/// Only a data statement has a plan. A ROLLBACK thus never depends on a name.
-bool is_worth_keeping(const std::string& text) {
-  return text.size() <= kMaxTextSize && sql::is_data_statement(text) && !has_relative_time(text);
+/// Only a data statement has a plan. A ROLLBACK thus never depends on a name. The type that the
+/// server infers for a NULL outlasts a change of its column, and converts the other operands.
+bool can_keep(const sql::Statement& statement, std::span<const Oid> types) {
+  return statement.text.size() <= kMaxTextSize && sql::is_data_statement(statement.text) &&
+         std::ranges::count(types, InvalidOid) == 0 &&
+         (statement.is_instant || statement.is_probe || !may_have_literal(statement.text));
 }
 
 }  // namespace
 
-StatementCache::Lookup StatementCache::add_statement(const std::string& text,
+StatementCache::Lookup StatementCache::add_statement(const sql::Statement& statement,
                                                      std::span<const Oid> types) {
-  key_.assign(text).push_back('\0');
+  key_.assign(statement.text).push_back('\0');
   key_.append(reinterpret_cast<const char*>(types.data()), types.size_bytes());
   auto entry = names_.find(key_);
   Lookup lookup{.needs_preparation = entry == names_.end() && key_ != unnamed_key_};
-  if (lookup.needs_preparation && is_enabled_ && is_worth_keeping(text) &&
+  if (lookup.needs_preparation && is_enabled_ && can_keep(statement, types) &&
       names_.size() + retired_names_.size() < kMaxStatementCount) {
     entry = names_.emplace(key_, "pullwire_" + std::to_string(++name_count_)).first;
   } else if (lookup.needs_preparation) {
@@ -52,11 +56,6 @@ StatementCache::Lookup StatementCache::add_statement(const std::string& text,
   pending_results_.push_back({named, false});
   lookup.name = named != nullptr ? named->second.c_str() : "";
   return lookup;
-}
-
-void StatementCache::add_probe() {
-  unnamed_key_.clear();
-  pending_results_.push_back({nullptr, true});
 }
 
 void StatementCache::finish_pipeline(std::size_t success_count, std::string_view error_state) {

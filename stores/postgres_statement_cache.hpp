@@ -31,9 +31,7 @@ class StatementCache {
   };
   /// Call it for each statement of a pipeline, in order. A
   /// preparation has a result of its own, ahead of the statement's.
-  Lookup add_statement(const std::string& text, std::span<const Oid> types);
-  /// Call it in place of `add_statement` for a probe, which replaces the unnamed statement.
-  void add_probe();
+  Lookup add_statement(const sql::Statement& statement, std::span<const Oid> types);
   /// The pipeline's first `success_count` results were successes. The server has skipped what
   /// follows the next one, whose SQLSTATE is `error_state`.
   void finish_pipeline(std::size_t success_count, std::string_view error_state);

@@ -11,8 +11,13 @@ Status WorkerTransaction::commit() {
   return rows ? Status() : rows.error();
 }
 
+std::span<const char* const> WorkerTransaction::get_guard() const {
+  return has_session_guard_ ? get_dialect().begin_apply : get_dialect().begin_pooled_apply;
+}
+
 void WorkerTransaction::begin_apply() {
-  for (bool is_first = true; const char* text : get_dialect().begin_apply) {
+  has_session_guard_ = connection_.needs_session_guard();
+  for (bool is_first = true; const char* text : get_guard()) {
     queue_statement(
         {.text = text, .is_instant = true, .begins_apply = std::exchange(is_first, false)});
   }
@@ -28,7 +33,7 @@ void WorkerTransaction::end_claims(std::span<const std::string> connection_keys)
 
 void WorkerTransaction::end_apply(bool has_replies) {
   std::vector<Statement>& statements = get_queued_statements();
-  const std::size_t guard_size = get_dialect().begin_apply.size();
+  const std::size_t guard_size = get_guard().size();
   // No data statement can end a transaction block. Replies need the settings that the guard saves.
   if (get_dialect().has_receipt_log() && !is_open_ && !has_replies &&
       std::ranges::all_of(std::span(statements).subspan(guard_size), is_data_statement,
@@ -43,7 +48,10 @@ void WorkerTransaction::end_apply(bool has_replies) {
 
 Status WorkerTransaction::roll_back_apply() {
   std::vector<Statement> statements{{"ROLLBACK"}};
-  if (get_dialect().reset_session != nullptr) {
+  if (get_dialect().close_cursors != nullptr) {
+    statements.push_back({get_dialect().close_cursors});
+  }
+  if (get_dialect().reset_session != nullptr && has_session_guard_) {
     statements.push_back({get_dialect().reset_session});
   }
   const auto rows = is_open_ ? connection_.run_statements(statements, {}) : std::vector<Row>();
@@ -57,7 +65,8 @@ Result<std::vector<Row>> WorkerTransaction::run_statements() {
   has_sent_claims_ = has_ended_claims_;
   // A transaction of one round trip is usually too short to be worth it.
   const std::vector<Statement>& statements = get_queued_statements();
-  if (has_sent_claims_ && !statements.empty() && statements.back().text != "COMMIT") {
+  if (has_sent_claims_ && !statements.empty() && statements.back().text != "COMMIT" &&
+      statements.back().text != get_dialect().end_write_verification) {
     publish_keys(connection_keys_);
   }
   return LogTransaction::run_statements();

@@ -25,6 +25,8 @@ class WorkerTransaction final : public LogTransaction {
   /// Commits a checkout. The commit of its first claim makes it durable.
   Status commit() override;
   void begin_apply();
+  /// Whether that call has found `Connection::needs_session_guard`.
+  bool has_session_guard() const { return has_session_guard_; }
   /// Says that the claims hold if the statements that are queued now succeed. From then on, the
   /// transaction blocks the recalls of `connection_keys`, which must outlive it.
   void end_claims(std::span<const std::string> connection_keys);
@@ -40,6 +42,7 @@ class WorkerTransaction final : public LogTransaction {
   using LogTransaction::get_dialect;
 
  private:
+  std::span<const char* const> get_guard() const;
   Status handle_wait(Duration wait_time) override;
   void publish_keys(std::span<const std::string> keys);
 
@@ -49,6 +52,7 @@ class WorkerTransaction final : public LogTransaction {
   std::span<const std::string> connection_keys_;
   bool has_published_keys_ = false;
   bool has_begun_apply_ = false;
+  bool has_session_guard_ = false;
   bool is_open_ = false;
   bool has_ended_claims_ = false;
   bool has_sent_claims_ = false;

@@ -125,7 +125,8 @@ type verdict struct {
 
 // Reject refuses the message for good. The transaction then rolls back, and the rest of the batch
 // is applied again. If the batch had other messages, Apply gets this one once more, alone; only a
-// rejection in that call is final.
+// rejection in that call is final. It has no effect after a statement has failed by a fault of the
+// database, such as a deadlock or a missing table.
 func (m *BatchMessage) Reject(code uint32, reason string) {
 	if v := m.verdict; v != nil {
 		v.mutex.Lock()
@@ -167,15 +168,22 @@ func pullwireApply(target C.uintptr_t, transaction *C.pullwire_transaction, sour
 	for index := range messages {
 		messages[index] = &BatchMessage{reader.read(&unsafe.Slice(sources, count)[index]), &verdicts[index]}
 	}
-	err := consumer.runApply(connection, messages)
+	call := &applyCall{connection: connection, hasSessionGuard: C.pullwire_transaction_has_session_guard(transaction) != 0}
+	err := consumer.runApply(call, messages)
+	if call.needsSessionGuard.Load() {
+		return C.pullwire_transaction_require_session_guard(transaction)
+	}
 	for index := range verdicts {
 		verdicts[index].submit(transaction, C.size_t(index))
+	}
+	var a arena
+	defer a.free()
+	if statementError := connection.guard.statementError.Load(); statementError != nil {
+		C.pullwire_transaction_set_statement_error(transaction, a.copySQLError(*statementError))
 	}
 	if err == nil {
 		return C.PULLWIRE_OK
 	}
-	var a arena
-	defer a.free()
 	return C.pullwire_transaction_fail(transaction, a.copySQLError(err))
 }
 
@@ -184,15 +192,23 @@ type applyCallKey struct{}
 type applyCall struct {
 	connection *sqlConnection
 	hasEnded   atomic.Bool
+	// See pullwire_transaction_has_session_guard.
+	hasSessionGuard   bool
+	needsSessionGuard atomic.Bool
 }
 
 // UseDriverConn lets an [ApplyFunc] use its transaction through the driver's own API, for example
 // for CopyFrom or SendBatch of pgx. ctx must derive from that of the ApplyFunc. As in sql.Conn.Raw,
-// use must not keep driverConn; nor may it use tx, or end the transaction.
+// use must not keep driverConn; nor may it use tx, or end the transaction. Behind a pooler, each
+// worker's first call returns an error, and the consumer repeats that batch.
 func UseDriverConn(ctx context.Context, use func(driverConn any) error) error {
 	call, exists := ctx.Value(applyCallKey{}).(*applyCall)
 	if !exists {
 		return newArgumentError("ctx is not that of an ApplyFunc")
+	}
+	if !call.hasSessionGuard {
+		call.needsSessionGuard.Store(true)
+		return &Error{ErrStorage, "the session needs a guard first; the worker repeats its batch"}
 	}
 	return call.connection.conn.Raw(func(any) error {
 		// Raw excludes a commit and a rollback, so use cannot run outside the transaction.
@@ -204,9 +220,9 @@ func UseDriverConn(ctx context.Context, use func(driverConn any) error) error {
 }
 
 // runApply stops waiting when the transaction is given up. Apply can then change nothing more.
-func (c *Consumer) runApply(connection *sqlConnection, messages []*BatchMessage) error {
+func (c *Consumer) runApply(call *applyCall, messages []*BatchMessage) error {
 	var result <-chan error
-	call := &applyCall{connection: connection}
+	connection := call.connection
 	defer call.hasEnded.Store(true)
 	if ctx, tx := context.WithValue(connection.ctx, applyCallKey{}, call), connection.tx; !c.receiver.closing.isSet() {
 		result = startCallback("Apply", func() error { return c.options.Apply(ctx, tx, messages) })

@@ -29,6 +29,19 @@ func isKnownIdle(conn driver.Conn) bool {
 	return callGetters(conn, "Conn", "PgConn", "TxStatus") == byte('I')
 }
 
+// getProcessID returns the process id that the server has reported at the startup of conn, or 0.
+func getProcessID(conn driver.Conn) int64 {
+	if id, isPgx := callGetters(conn, "Conn", "PgConn", "PID").(uint32); isPgx {
+		return int64(id)
+	}
+	if value := reflect.Indirect(reflect.ValueOf(conn)); value.Kind() == reflect.Struct {
+		if field := value.FieldByName("processID"); field.CanInt() {
+			return field.Int()
+		}
+	}
+	return 0
+}
+
 // clearStatementCache makes pgx prepare each statement again. A cached one keeps the parameter types
 // and the time literals of its preparation, so it would round the values of a migrated column.
 func clearStatementCache(ctx context.Context, conn driver.Conn) error {

@@ -91,6 +91,7 @@ func pullwireOpenConnection(target C.uintptr_t, timeout C.int64_t, number *C.uin
 		if err != nil {
 			return err
 		}
+		C.pullwire_sql_call_set_session(call, C.int64_t(getProcessID(connection.guard.contextConn)), 0)
 		*number = C.uint64_t(registerTarget(connection))
 		return nil
 	})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"database/sql"
 	"pullwire"
+	"sync/atomic"
 	"testing"
 )
 
@@ -32,5 +33,67 @@ func TestAMigratedColumnGetsExactValues(t *testing.T) {
 		expectEqual(t, l.deliverTag(consumer, 2), pullwire.Delivered)
 		expectEqual(t, l.queryText("SELECT amount FROM entries"), "1234567.89")
 		expectEqual(t, l.deliverTag(consumer, 5_000_000_000), pullwire.Delivered)
+	})
+}
+
+func TestAnEmptyPayloadIsNotStoredAsNull(t *testing.T) {
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		consumer := l.openConsumer(pullwire.ConsumerOptions{Apply: insertMessages})
+		sender := openSender(t, pullwire.SenderOptions{})
+		must(connectTo(sender, consumer.Receiver()).Send(l.ctx, nil, pullwire.SendOptions{}))
+		check(sender.Shutdown(l.ctx))
+		expectEqual(t, l.queryText("SELECT count(payload) FROM ledger"), "1")
+	})
+}
+
+func TestRejectStandsUnlessTheDatabaseIsAtFault(t *testing.T) {
+	const text = "INSERT INTO entries VALUES ($1)"
+	inserts := []func(*sql.Tx, uint64) error{
+		func(tx *sql.Tx, tag uint64) error { return getError(tx.Exec(text, tag)) },
+		func(tx *sql.Tx, tag uint64) error { return tx.QueryRow(text+" RETURNING tag", tag).Scan(&tag) },
+		func(tx *sql.Tx, tag uint64) error {
+			must(tx.Exec("SAVEPOINT a"))
+			statement, err := tx.Prepare(text)
+			if err == nil {
+				_, err = statement.Exec(tag)
+			}
+			if err != nil {
+				must(tx.Exec("ROLLBACK TO a"))
+			}
+			return err
+		},
+	}
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		var insertIndex atomic.Int32
+		consumer := l.openConsumer(pullwire.ConsumerOptions{
+			Apply: func(ctx context.Context, tx *sql.Tx, messages []*pullwire.BatchMessage) error {
+				if inserts[insertIndex.Load()](tx, messages[0].Tag) != nil {
+					messages[0].Reject(1, "the insert has failed")
+				}
+				return nil
+			},
+			HandleFailure: func(pullwire.MessageData, error) {
+				must(l.db.Exec("CREATE TABLE IF NOT EXISTS entries (tag BIGINT CHECK (tag <> 2))"))
+			},
+		})
+		for index := range inserts {
+			insertIndex.Store(int32(index))
+			must(l.db.Exec("DROP TABLE IF EXISTS entries"))
+			expectEqual(t, l.deliverTag(consumer, 1), pullwire.Delivered)
+			expectEqual(t, l.deliverTag(consumer, 2), pullwire.Rejected)
+		}
+	})
+}
+
+func TestOtherClientsOfATransactionPoolerGetNoTimeout(t *testing.T) {
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		l.connectThroughPooler()
+		l.expectAppliedOnce(l.openConsumer(pullwire.ConsumerOptions{Apply: insertMessages}), 3)
+		for index := 0; index < poolerSessionCount; index++ {
+			tx, timeout := must(l.db.BeginTx(l.ctx, nil)), ""
+			defer tx.Rollback()
+			check(tx.QueryRow("SHOW statement_timeout").Scan(&timeout))
+			expectEqual(t, timeout, "0")
+		}
 	})
 }

@@ -41,7 +41,7 @@ type transactionEnding func(context.Context, *sql.Tx)
 
 // expectEndingsToCommitNothing makes the first Apply for the tag n write, call endings[n-1], and
 // write again. It returns how many read-only sessions the endings have left in the pooler.
-func (l *ledger) expectEndingsToCommitNothing(endings []transactionEnding) int32 {
+func (l *ledger) expectEndingsToCommitNothing(endings []transactionEnding, usesDriverConn bool) int32 {
 	l.connectThroughPooler()
 	var readOnlyCount atomic.Int32
 	callCounts := make([]atomic.Int32, len(endings))
@@ -49,6 +49,10 @@ func (l *ledger) expectEndingsToCommitNothing(endings []transactionEnding) int32
 		MaxBatchSize: 1,
 		Apply: func(ctx context.Context, tx *sql.Tx, messages []*pullwire.BatchMessage) error {
 			err, index := insertMessages(ctx, tx, messages), messages[0].Tag-1
+			if err == nil && usesDriverConn {
+				// The first call of each worker is refused, and not that of an ending.
+				err = pullwire.UseDriverConn(ctx, func(any) error { return nil })
+			}
 			if err == nil && callCounts[index].Add(1) == 1 {
 				endings[index](ctx, tx)
 				insertMessages(ctx, tx, messages)
@@ -77,7 +81,7 @@ func TestApplyCannotEndItsTransactionBehindATransactionPooler(t *testing.T) {
 		endings = append(endings, func(_ context.Context, tx *sql.Tx) { tx.Exec(text) })
 	}
 	forEachDriver(t, func(t *testing.T, l *ledger) {
-		expectEqual(t, l.expectEndingsToCommitNothing(endings), 0)
+		expectEqual(t, l.expectEndingsToCommitNothing(endings, false), 0)
 	})
 }
 
@@ -106,7 +110,7 @@ func TestApplyCannotWriteAfterTheDriversOwnAPIHasEndedItsTransaction(t *testing.
 				batch.Queue("INSERT INTO ledger (tag) VALUES (0)")
 				conn.SendBatch(ctx, &batch).Close()
 			}),
-		})
+		}, true)
 	})
 }
 

@@ -307,7 +307,7 @@ TEST_F(DriverPool, ADeferredViolationLeavesNoReadOnlySessionBehindATransactionPo
   const std::unique_ptr<PGconn, decltype(&PQfinish)> other_client(
       PQconnectdb(driver_.options.connection_string.c_str()), PQfinish);
   driver_.select_fault = [&](std::string_view /*name*/, std::string_view text) {
-    if (text.find("RESET default_transaction_read_only") != std::string_view::npos) {
+    if (text.starts_with("ROLLBACK\n;")) {
       // The pooler gives this client the session that it has released last.
       PQclear(PQexec(other_client.get(), "BEGIN; DELETE FROM ids"));
       EXPECT_EQ(PQtransactionStatus(other_client.get()), PQTRANS_INTRANS);

@@ -51,6 +51,7 @@ TEST(InsertStatementTest, OtherFormsAreDeclined) {
                            "INSERT INTO t VALUES (CAST(1 + $1 AS int))",
                            "INSERT INTO t VALUES (coalesce($1, 1))",
                            "INSERT INTO t VALUES (ARRAY[1, $1, 2])",
+                           "INSERT INTO t VALUES ($1, ($2::numeric, $3::text))",
                            "INSERT INTO t VALUES ($0)",
                            "INSERT INTO t VALUES ($99999999999999999999999)"}) {
     EXPECT_FALSE(sql::InsertStatement::parse(text)) << text;
@@ -66,7 +67,9 @@ std::string join_rows(const std::vector<std::pair<std::string, sql::Value>>& cal
       result += std::to_string(std::max<std::size_t>(statement.batch.size(), 1));
     }
   };
-  sql::InsertJoiner joiner(queue_statement, [](const std::string& /*text*/) { return false; });
+  const std::string probe = "SELECT";
+  sql::InsertJoiner joiner(
+      queue_statement, [&](const std::string& /*table_name*/) { return &probe; }, true);
   for (const auto& [text, value] : calls) {
     joiner.add_row(text, {value});
   }
@@ -275,10 +278,113 @@ TEST_F(PostgresJoinedInsertTest, ARuleRunsForEachRowAfterAChangeOfTheSearchPath)
   EXPECT_EQ(query_value("SELECT total FROM totals"), "6");
 }
 
-TEST_F(PostgresJoinedInsertTest, RowsAreJoinedForATableThatCannotRunTheRuleProbe) {
+/// Its statements create a table `entries`, whose `line` must be the number of rows before it.
+class LineNumberTest : public PostgresJoinedInsertTest,
+                       public ::testing::WithParamInterface<const char*> {
+ protected:
+  LineNumberTest() {
+    EXPECT_TRUE(backend_.execute_sql(R"(
+        CREATE FUNCTION count_entries() RETURNS BIGINT STABLE LANGUAGE plpgsql AS
+          'BEGIN RETURN (SELECT count(*) FROM entries); END';
+        CREATE FUNCTION set_line() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN UPDATE entries SET line = count_entries() - 1 WHERE line IS NULL; RETURN NULL; END')"));
+  }
+
+  static void insert_entries(sql::Transaction& transaction, std::uint64_t tag) {
+    for (int index = 0; index < 3; ++index) {
+      transaction.insert_row("INSERT INTO entries (tag) VALUES ($1)", 10 * tag + index);
+    }
+  }
+
+  void open_inserting_consumer() {
+    open_consumer({.receiver = {.max_delivery_count = 1},
+                   .apply = [](sql::Transaction& transaction, Messages messages) {
+                     insert_entries(transaction, messages.front()->tag());
+                     return Status();
+                   }});
+  }
+
+  void expect_consecutive_lines() {
+    send_message(connection_, 9);
+    expect_delivered(sender_, 1);
+    EXPECT_EQ(query_value("SELECT string_agg(line::text, '' ORDER BY tag) FROM entries"), "012");
+    EXPECT_EQ(failure_count_, 0);
+  }
+};
+
+TEST_P(LineNumberTest, EachRowSeesOnlyTheEarlierOnes) {
+  ASSERT_TRUE(backend_.execute_sql(GetParam()));
+  open_inserting_consumer();
+  expect_consecutive_lines();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Tables, LineNumberTest,
+    ::testing::Values(
+        "CREATE TABLE entries (tag BIGINT, line BIGINT DEFAULT count_entries())",
+        "CREATE DOMAIN line_number AS BIGINT DEFAULT count_entries();"
+        "CREATE TABLE entries (tag BIGINT, line line_number)",
+        "CREATE TABLE entries (tag BIGINT, line BIGINT);"
+        "CREATE TRIGGER a AFTER INSERT ON entries FOR EACH ROW EXECUTE FUNCTION set_line()",
+        "CREATE TABLE entries (tag BIGINT, line BIGINT);"
+        "CREATE TRIGGER a AFTER INSERT ON entries EXECUTE FUNCTION set_line()",
+        "CREATE TABLE entries (tag BIGINT, line BIGINT) PARTITION BY RANGE (tag);"
+        "CREATE TABLE part PARTITION OF entries DEFAULT;"
+        "CREATE TRIGGER a AFTER INSERT ON part FOR EACH ROW EXECUTE FUNCTION set_line()",
+        "CREATE TABLE base (tag BIGINT, line BIGINT DEFAULT count_entries());"
+        "CREATE VIEW entries AS TABLE base",
+        // Joined rows violate this constraint before the probe runs.
+        "CREATE TABLE entries (tag BIGINT, line BIGINT GENERATED ALWAYS AS (tag % 10) STORED,"
+        "                      CHECK (tag % 10 = count_entries()))"));
+
+TEST_F(LineNumberTest, ATriggerTakesEffectInTheNextBatch) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE entries (tag BIGINT, line BIGINT)"));
+  open_inserting_consumer();
+  for (const std::uint64_t tag : {1, 2}) {
+    send_message(connection_, tag);
+    expect_delivered(sender_, 1);
+  }
+  EXPECT_EQ(query_value("SELECT count(DISTINCT (xmin::text, cmin::text)) FROM entries"), "2");
+  ASSERT_TRUE(backend_.execute_sql(
+      "DELETE FROM entries; CREATE TRIGGER a AFTER INSERT ON entries EXECUTE FUNCTION set_line()"));
+  expect_consecutive_lines();
+}
+
+TEST_F(LineNumberTest, ADefaultThatIsNewerThanTheSnapshotTakesEffect) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE TABLE entries (tag BIGINT, line BIGINT);"
+      "ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read'"));
+  open_inserting_consumer();
+  ASSERT_TRUE(
+      backend_.execute_sql("BEGIN; ALTER TABLE entries ALTER line SET DEFAULT count_entries()"));
+  std::jthread migration([this] {
+    wait_until(
+        [this] { return query_value("SELECT count(*) FROM pg_locks WHERE NOT granted") != "0"; });
+    EXPECT_TRUE(backend_.execute_sql("COMMIT"));
+  });
+  send_message(connection_, 9);
+  expect_delivered(sender_, 1);
+  migration.join();
+  EXPECT_EQ(query_value("SELECT string_agg(line::text, '' ORDER BY tag) FROM entries"), "012");
+}
+
+TEST_F(PostgresJoinedInsertTest, ARowCannotReferToALaterOne) {
+  ASSERT_TRUE(backend_.execute_sql(
+      "CREATE TABLE entries (id BIGINT PRIMARY KEY, parent BIGINT REFERENCES entries)"));
+  apply_batch(1, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    for (const int id : {1, 2}) {
+      transaction.insert_row("INSERT INTO entries VALUES ($1, $2)", id, 2);
+    }
+  });
+  EXPECT_THAT(collect_tags(2, Outcome::rejected), ::testing::ElementsAre(1));
+}
+
+TEST_F(PostgresJoinedInsertTest, RowsAreJoinedForAPartitionedTableWithAForeignKey) {
   ASSERT_TRUE(backend_.execute_sql(
       "CREATE DOMAIN amount AS BIGINT NOT NULL;"
-      "CREATE TABLE entries (tag amount UNIQUE DEFERRABLE) PARTITION BY RANGE (tag);"
+      "CREATE TABLE tags (id BIGINT PRIMARY KEY); INSERT INTO tags VALUES (1), (2), (3);"
+      "CREATE TABLE entries (tag amount UNIQUE DEFERRABLE REFERENCES tags) PARTITION BY RANGE "
+      "(tag);"
       "CREATE TABLE all_entries PARTITION OF entries DEFAULT"));
   apply_batch(1, [](sql::Transaction& transaction, std::uint64_t /*tag*/) {
     for (const int tag : {1, 2, 3}) {

@@ -27,9 +27,9 @@ class KeptStatementsTest : public ConsumerTest<PostgresBackend> {
 TEST_F(KeptStatementsTest, AStatementIsPreparedOnceForAllBatches) {
   open_with([](sql::Transaction& transaction, std::uint64_t tag) {
     transaction.execute(
-        "INSERT INTO ledger SELECT '', $1, generic_plans + custom_plans "
-        "FROM pg_prepared_statements WHERE statement LIKE 'INSERT INTO ledger%'",
-        tag);
+        "INSERT INTO ledger SELECT $2, $1, generic_plans + custom_plans "
+        "FROM pg_prepared_statements WHERE statement LIKE $2",
+        tag, "INSERT INTO ledger%");
   });
   deliver_messages(0, 5);
   EXPECT_EQ(query_value("SELECT count(*) || ' ' || max(row_index) FROM ledger"), "5 5");
@@ -37,7 +37,7 @@ TEST_F(KeptStatementsTest, AStatementIsPreparedOnceForAllBatches) {
 
 TEST_F(KeptStatementsTest, AChangedTableRejectsNothing) {
   open_with([](sql::Transaction& transaction, std::uint64_t tag) {
-    transaction.execute("INSERT INTO ledger VALUES ('', $1, $2)", tag, std::nullopt);
+    transaction.execute("INSERT INTO ledger VALUES (NULL, $1, $2)", tag, std::nullopt);
     std::ignore = transaction.query("SELECT * FROM ledger");
   });
   deliver_messages(0, 2);
@@ -56,10 +56,36 @@ TEST_F(KeptStatementsTest, TheLiteralNowIsTheTimeOfEachTransaction) {
   EXPECT_EQ(query_value("SELECT sum(row_index) FROM ledger"), "10");
 }
 
+TEST_F(KeptStatementsTest, EveryLiteralIsConvertedInEachTransaction) {
+  open_with([](sql::Transaction& transaction, std::uint64_t tag) {
+    transaction.execute("SELECT set_config($1, $2, true)", "timezone", std::to_string(tag));
+    for (const std::string condition :
+         {"lower('[now,)'::tstzrange) = now()", "$$now$$::timestamptz = now()",
+          R"(E'\x6eow'::timestamptz = now())",
+          "'2020-01-01'::timestamptz = make_date(2020, 1, 1)::timestamptz"}) {
+      transaction.execute("INSERT INTO ledger VALUES (NULL, $1, (" + condition + ")::int)", tag);
+    }
+  });
+  deliver_messages(0, 5);
+  EXPECT_EQ(query_value("SELECT sum(row_index) FROM ledger"), "20");
+}
+
+TEST_F(KeptStatementsTest, ANullDoesNotKeepTheFormerTypeOfItsColumn) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE accounts AS SELECT 1::real AS amount"));
+  open_with([](sql::Transaction& transaction, std::uint64_t /*tag*/) {
+    transaction.execute("UPDATE accounts SET amount = coalesce($1, amount)", std::nullopt);
+  });
+  deliver_messages(0, 2);
+  ASSERT_TRUE(
+      backend_.execute_sql("ALTER TABLE accounts ALTER amount TYPE NUMERIC USING 1234567.89"));
+  deliver_messages(2, 3);
+  EXPECT_EQ(query_value("SELECT amount FROM accounts"), "1234567.89");
+}
+
 TEST_F(KeptStatementsTest, ApplyMayDeallocateAllStatements) {
   open_with([](sql::Transaction& transaction, std::uint64_t tag) {
     transaction.execute("DEALLOCATE ALL");
-    transaction.execute("INSERT INTO ledger VALUES ('', $1, pg_backend_pid())", tag);
+    transaction.execute("INSERT INTO ledger VALUES (NULL, $1, pg_backend_pid())", tag);
   });
   deliver_messages(0, 6);
   EXPECT_EQ(query_value("SELECT count(*) FROM ledger"), "6");

@@ -103,12 +103,14 @@ void PostgresServer::start_server(const std::string& listen_address) {
   wait_until_ready(*server_, get_connection_string());
 }
 
-std::string PostgresServer::start_pooler(const std::string& pool_mode) {
+std::string PostgresServer::start_pooler(const std::string& pool_mode,
+                                         const std::string& settings) {
   std::ofstream(get_directory() / "pgbouncer.ini")
       << "[databases]\npostgres = " << get_connection_string()
       << "\n[pgbouncer]\nunix_socket_dir = " << get_directory().string()
       << "\nlisten_port = 6432\nauth_type = any\nserver_login_retry = 0\npool_mode = " << pool_mode
-      << "\n";
+      << "\n"
+      << settings << "\n";
   pooler_.emplace(make_server_command({PGBOUNCER_PROGRAM, "--quiet", "pgbouncer.ini"}),
                   get_directory() / "output");
   std::string pooled = get_connection_string() + " port=6432";

@@ -29,8 +29,10 @@ class PostgresServer {
   void crash_server();
   /// Ends it with a checkpoint.
   void stop_server();
-  /// Starts PgBouncer in front of it, and returns that connection string.
-  std::string start_pooler(const std::string& pool_mode = "session");
+  /// Starts PgBouncer in front of it, and returns that connection string. `settings` are further
+  /// lines of its configuration.
+  std::string start_pooler(const std::string& pool_mode = "session",
+                           const std::string& settings = "");
   /// Sets synchronous_standby_names. Unless `names` is empty, it returns when commits wait for
   /// them.
   void set_standby_names(const std::string& names) const;

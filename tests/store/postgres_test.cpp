@@ -221,7 +221,8 @@ TEST_F(PostgresStore, StatementsStayPreparedOnlyWithoutAPooler) {
   for (const bool is_pooled : {false, true}) {
     const std::string target = is_pooled ? backend_.server.start_pooler() : connection_string_;
     postgres::PipelineConnection connection({PQconnectdb(target.c_str()), PQfinish}, kTestTimeout);
-    ASSERT_THAT(connection.keep_statements(), IsOk());
+    ASSERT_THAT(connection.configure_session(kTestTimeout, sql::ConnectionPurpose::apply), IsOk());
+    ASSERT_THAT(connection.prepare_for_apply(), IsOk());
     const auto rows = connection.run_statement({"SELECT count(*) FROM pg_prepared_statements"});
     EXPECT_EQ(require_value(rows).at(0), sql::make_row(is_pooled ? 0 : 1));
   }

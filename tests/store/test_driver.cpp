@@ -196,6 +196,7 @@ class DriverTransaction final : public sql::Transaction {
     return postgres::convert_result(result_.get());
   }
 
+  const PGresult* get_statement_error() const { return failure_.get(); }
   const PGresult* get_failure() const { return has_rejection_ ? nullptr : failure_.get(); }
 
  private:
@@ -294,6 +295,10 @@ Result<Consumer> TestDriver::open_consumer(ConsumerOptions consumer_options) {
     DriverTransaction adapter(
         transaction, Connection::from_number(pullwire_transaction_get_connection(&handle)));
     Status status = sql::call_application("apply", [&] { return apply(adapter, messages); });
+    if (adapter.get_statement_error() != nullptr && !hides_sqlstate) {
+      const pullwire_sql_error error = convert_report(adapter.get_statement_error());
+      EXPECT_EQ(pullwire_transaction_set_statement_error(&handle, &error), PULLWIRE_OK);
+    }
     const PGresult* failure = ignores_errors ? nullptr : adapter.get_failure();
     if (status ? failure == nullptr : status.error().code == ErrorCode::storage) {
       return status;
@@ -345,6 +350,8 @@ int TestDriver::open_connection(Duration timeout, std::uint64_t& connection,
     change_count(connection_count_, -1);
     return fail_call(call, PQerrorMessage(opened->get_handle()));
   }
+  pullwire_sql_call_set_session(call, PQbackendPID(opened->get_handle()),
+                                style == DriverStyle::jdbc ? 1 : 0);
   connection = std::bit_cast<std::uint64_t>(opened.release());
   return 1;
 }

@@ -81,6 +81,19 @@ TEST_F(TransactionGuard, AnEndingThroughTheNativeHandleCommitsNoRow) {
   expect_one_row_after_failures(endings.size());
 }
 
+TEST_F(TransactionGuard, ARollbackThroughTheNativeHandleCommitsNoRowBehindASessionPooler) {
+  backend_.store_options.connection_string = backend_.server.start_pooler("session");
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) -> Status {
+    const Result<void*> handle = transaction.get_native_handle();
+    if (handle && messages.front()->delivery_count() == 1) {
+      PQclear(PQexec(static_cast<PGconn*>(*handle), "ROLLBACK"));
+      PQclear(PQexec(static_cast<PGconn*>(*handle), "INSERT INTO ledger (tag) VALUES (0)"));
+    }
+    return handle ? insert_messages(transaction, messages) : handle.error();
+  }});
+  expect_one_row_after_failures(1);
+}
+
 TEST_F(TransactionGuard, TheLexerAgreesWithTheServer) {
   const std::string function = "CREATE OR REPLACE FUNCTION f() RETURNS void BEGIN ATOMIC ";
   const std::string alias = "SELECT begin atomic FROM now() AS begin";

@@ -25,6 +25,19 @@ void fail_transaction(pullwire_transaction* transaction, Options error, pullwire
   *status = pullwire_transaction_fail(transaction, &converted);
 }
 
+bool has_session_guard(pullwire_transaction* transaction) {
+  return pullwire_transaction_has_session_guard(transaction) == 1;
+}
+
+void require_session_guard(pullwire_transaction* transaction, pullwire_status* status) {
+  *status = pullwire_transaction_require_session_guard(transaction);
+}
+
+pullwire_status set_statement_error(pullwire_transaction* transaction, Options error) {
+  const auto converted = error.decode_value<pullwire_sql_error>();
+  return pullwire_transaction_set_statement_error(transaction, &converted);
+}
+
 pullwire_consumer* open_consumer(Options receiver_options, Options consumer_options,
                                  Options driver_options, jobject jdbc_driver, Context* context,
                                  bool has_authorizer) {
@@ -63,6 +76,9 @@ std::vector<NativeMethod> list_consumer_methods() {
           bind_method<pullwire_consumer_close>("closeConsumer"),
           bind_method<pullwire_consumer_free>("freeConsumer"),
           bind_method<fail_transaction>("failTransaction"),
+          bind_method<has_session_guard>("hasSessionGuard"),
+          bind_method<require_session_guard>("requireSessionGuard"),
+          bind_method<set_statement_error>("setStatementError"),
           bind_method<reject_in_transaction>("rejectInTransaction"),
           bind_method<set_reply>("setReply")};
 }

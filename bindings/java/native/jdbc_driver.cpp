@@ -20,6 +20,10 @@ void set_sql_result(pullwire_sql_call* call, std::string_view result) {
   pullwire_sql_call_set_result(call, result.data(), result.size());
 }
 
+void set_sql_session(pullwire_sql_call* call, std::int64_t process_id, bool keeps_statements) {
+  pullwire_sql_call_set_session(call, process_id, keeps_statements ? 1 : 0);
+}
+
 bool has_transaction_end(std::string_view text) {
   return pullwire_postgres_has_transaction_end(text.data(), text.size()) == 1;
 }
@@ -75,6 +79,7 @@ std::vector<NativeMethod> list_driver_methods() {
   return {bind_method<set_sql_result>("setSqlResult"),
           bind_method<report_sql_error<pullwire_sql_call_set_error>>("setSqlError"),
           bind_method<report_sql_error<pullwire_sql_call_add_warning>>("addSqlWarning"),
+          bind_method<set_sql_session>("setSqlSession"),
           bind_method<has_transaction_end>("hasTransactionEnd"),
           bind_method<open_database_store>("openDatabaseStore")};
 }

@@ -83,6 +83,16 @@ void pullwire_sql_call_set_result(pullwire_sql_call* call, const void* data, siz
 void pullwire_sql_call_set_error(pullwire_sql_call* call, const pullwire_sql_error* error);
 void pullwire_sql_call_add_warning(pullwire_sql_call* call, const pullwire_sql_error* warning);
 
+/* For `open`. `process_id` is the one that the server has reported at the connection's startup, or
+ * 0 if that is unknown. Unless it is that of the session, the connection may lead to a pooler, and
+ * the consumer limits its settings to each transaction. Without this call, it assumes no pooler.
+ *
+ * No statement of `apply` may be one that an earlier transaction has prepared, because it has the
+ * parameter types of that time. Either `begin` clears the driver's cache, or `needs_deallocation`
+ * is 1, and the first script of each transaction then has DEALLOCATE ALL. */
+void pullwire_sql_call_set_session(pullwire_sql_call* call, int64_t process_id,
+                                   int needs_deallocation);
+
 /* Like pullwire_postgres_open_consumer. It keeps between `worker_count` + 1 and `worker_count` + 6
  * connections, and fails if the pool cannot provide `worker_count` + 2. */
 pullwire_status pullwire_postgres_open_driver_consumer(const pullwire_sql_driver* driver,
@@ -102,6 +112,17 @@ uint64_t pullwire_transaction_get_connection(const pullwire_transaction* transac
  * a pooler, later statements would commit in another session. It fails that call and the whole
  * `apply`, with the SQLSTATE 2D000. */
 int pullwire_postgres_has_transaction_end(const char* text, size_t size);
+/* Returns 1 if the session refuses all writes after a ROLLBACK, which behind a pooler it does only
+ * on request. While this returns 0, the binding must not give `apply` the driver's own objects. It
+ * fails such a call, and when `apply` has ended, it calls the second function and returns that
+ * result. The consumer then repeats the batch with the guard, and blames no message. */
+int pullwire_transaction_has_session_guard(const pullwire_transaction* transaction);
+pullwire_status pullwire_transaction_require_session_guard(pullwire_transaction* transaction);
+/* For the end of an `apply` in which the server has failed a statement, whether or not `apply`
+ * fails. Pass the latest such error whose SQLSTATE is not 25P02. It decides whether a rejection
+ * stands; without it, none does in an aborted transaction. */
+pullwire_status pullwire_transaction_set_statement_error(pullwire_transaction* transaction,
+                                                         const pullwire_sql_error* error);
 /* For an `apply` that fails with an error or exception; return the result from `apply`. Fill the
  * fields from the driver's error if that is among the causes, and otherwise only `message`. The
  * consumer finds out whether the message, the database or the connection is at fault. */

@@ -103,6 +103,48 @@ class JdbcConsumerTest extends EndpointCase {
     return completions.stream().collect(Collectors.toMap(Completion::tag, Function.identity()));
   }
 
+  private static void executeScript(String script) {
+    try (var connection = DriverManager.getConnection(URL)) {
+      connection.createStatement().execute(script);
+    } catch (SQLException error) {
+      throw new IllegalStateException(error);
+    }
+  }
+
+  @Test
+  void migratedColumnGetsExactValues() throws Exception {
+    closeLater(buildConsumer((connection, batch) -> {
+      // pgjdbc keeps a statement prepared from its fifth execution on.
+      for (int index = 0; index < 6; index++) {
+        try (var insert = connection.prepareStatement("INSERT INTO entries VALUES (?)")) {
+          insert.setObject(1, "123456789", java.sql.Types.OTHER);
+          insert.executeUpdate();
+        }
+      }
+    }).schema("CREATE TABLE entries (amount REAL)").open());
+    Connection connection = connect(openSender());
+    connection.deliver(PAYLOAD, SendOptions.ofTag(1)).get();
+    executeScript("TRUNCATE entries; ALTER TABLE entries ALTER amount TYPE NUMERIC");
+    connection.deliver(PAYLOAD, SendOptions.ofTag(2)).get();
+    assertEquals(List.of(123456789L), queryNumbers("SELECT DISTINCT amount FROM entries"));
+  }
+
+  @Test
+  void rejectStandsUnlessTheDatabaseIsAtFault() throws Exception {
+    closeLater(buildConsumer((connection, batch) -> {
+      try {
+        connection.createStatement()
+            .execute("INSERT INTO entries VALUES (" + batch.get(0).tag() + ")");
+      } catch (SQLException error) {
+        batch.reject(batch.get(0), 1, "the insert has failed");
+      }
+    }).maxBatchSize(1).onFailure((message, error) -> executeScript(
+        "CREATE TABLE IF NOT EXISTS entries (tag BIGINT CHECK (tag <> 2))")).open());
+    Map<Long, Completion> outcomes = deliverTags(2);
+    assertEquals(List.of(Outcome.DELIVERED, Outcome.REJECTED),
+        List.of(outcomes.get(1L).outcome(), outcomes.get(2L).outcome()));
+  }
+
   @Test
   void failingMessagesAreIsolated() throws Exception {
     BlockingQueue<Event> events = new LinkedBlockingQueue<>();

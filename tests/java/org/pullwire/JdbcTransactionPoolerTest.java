@@ -72,13 +72,29 @@ class JdbcTransactionPoolerTest extends EndpointCase {
         insertRows(connection, batch);
         connection.createStatement().execute("COMMIT");
       });
-    }).schema(JdbcConsumerTest.SCHEMA).listen(PRIVATE_ADDRESS).open());
+    }).schema("DROP TABLE IF EXISTS ledger", JdbcConsumerTest.SCHEMA).listen(PRIVATE_ADDRESS)
+        .open());
     Connection connection = connect(openSender());
     for (int tag = 1; tag <= endings.size(); tag++) {
       connection.deliver(PAYLOAD, SendOptions.ofTag(tag)).get();
     }
     assertEquals(LongStream.rangeClosed(1, endings.size()).boxed().toList(), readLedger());
     assertEquals(List.of(endings.size(), 0), List.of(callCount.get(), readOnlyCount.get()));
+  }
+
+  @Test
+  void driversOwnConnectionCannotWriteAfterItsRollback() throws Exception {
+    pooler.setUrl(System.getProperty("test.pooler") + "&prepareThreshold=0");
+    closeLater(JdbcConsumer.builder(loadCredentials("agg1"), pooler, (connection, batch) -> {
+      var inner = connection.unwrap(org.postgresql.jdbc.PgConnection.class);
+      if (batch.get(0).deliveryCount() == 1) {
+        inner.createStatement().execute("ROLLBACK; INSERT INTO ledger (tag) VALUES (0)");
+      }
+      insertRows(connection, batch);
+    }).schema("DROP TABLE IF EXISTS ledger", JdbcConsumerTest.SCHEMA).listen(PRIVATE_ADDRESS)
+        .open());
+    connect(openSender()).deliver(PAYLOAD, SendOptions.ofTag(1)).get();
+    assertEquals(List.of(1L), readLedger());
   }
 
   private static void runIgnoringFailure(Executable action) {

@@ -32,14 +32,30 @@ final class BatchConnection implements AutoCloseable {
   private volatile boolean isClosed;
   /** The exception of the latest attempt to end the transaction. */
   private volatile Exception refusal;
+  /** The latest error of the server, except that the transaction is aborted. */
+  private volatile SQLException statementError;
+  /** See pullwire_transaction_has_session_guard. */
+  private final boolean hasSessionGuard;
+  private volatile boolean needsSessionGuard;
 
-  BatchConnection(java.sql.Connection connection) {
+  BatchConnection(java.sql.Connection connection, boolean hasSessionGuard) {
     this.connection = connection;
+    this.hasSessionGuard = hasSessionGuard;
     proxy = createProxy(java.sql.Connection.class, this::callConnection);
   }
 
   java.sql.Connection getProxy() {
     return proxy;
+  }
+
+  /** Returns whether {@code unwrap} was refused for the lack of a guard. */
+  boolean needsSessionGuard() {
+    return needsSessionGuard;
+  }
+
+  /** Returns null if no statement has failed. */
+  SQLException getStatementError() {
+    return statementError;
   }
 
   /** Fails an {@code apply} that has tried to end its transaction, and caught the exception. */
@@ -72,6 +88,11 @@ final class BatchConnection implements AutoCloseable {
       }
       if (name.equals("unwrap") && ((Class<?>) arguments[0]).isInstance(self)) {
         return self;
+      }
+      if (name.equals("unwrap") && !hasSessionGuard) {
+        needsSessionGuard = true;
+        refusal = new SQLException("the session needs a guard first; the worker repeats its batch");
+        throw refusal;
       }
       if (SQL_METHODS.contains(name) && arguments != null && arguments[0] instanceof String text
           && Native.hasTransactionEnd(text.getBytes(StandardCharsets.UTF_8))) {
@@ -134,6 +155,11 @@ final class BatchConnection implements AutoCloseable {
             "the connection and its statements are valid only during apply");
       }
       return forwardCall(target, method, arguments);
+    } catch (SQLException error) {
+      if (SqlErrors.isStatementError(error)) {
+        statementError = error;
+      }
+      throw error;
     } finally {
       callLock.readLock().unlock();
     }

@@ -26,16 +26,25 @@ final class ConsumerUpcalls extends Upcalls {
     // Without room for the payloads, this throws, and the library blames no message.
     MessageBatch batch =
         new MessageBatch(RecordDecoder.decodeSequence(Message.class, messages), transaction);
+    BatchConnection connection = driver.lendConnection(id, Native.hasSessionGuard(transaction));
     try {
-      try (BatchConnection connection = driver.lendConnection(id)) {
+      try (connection) {
         applier.apply(connection.getProxy(), batch);
         connection.throwRefusal();
       } finally {
         batch.deactivate();
         driver.endLoan(id);
+        if (connection.getStatementError() != null) {
+          Native.setStatementError(
+              transaction, SqlErrors.encodeError(connection.getStatementError()));
+        }
       }
       return true;
     } catch (Throwable failure) {
+      if (connection.needsSessionGuard()) {
+        Native.requireSessionGuard(transaction, status);
+        return false;
+      }
       Native.failTransaction(transaction, SqlErrors.encodeError(failure), status);
       if (batch.size() == 1 && !(failure instanceof SQLException)) {
         Log.writeFailure("apply has failed for " + batch.get(0).id(), failure);

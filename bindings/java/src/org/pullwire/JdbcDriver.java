@@ -35,9 +35,9 @@ final class JdbcDriver {
   }
 
   /** Until {@link #endLoan}, an abort of the connection interrupts the calling thread. */
-  BatchConnection lendConnection(long id) {
+  BatchConnection lendConnection(long id, boolean hasSessionGuard) {
     applyThreads.put(id, Thread.currentThread());
-    return new BatchConnection(connections.get(id));
+    return new BatchConnection(connections.get(id), hasSessionGuard);
   }
 
   void endLoan(long id) {
@@ -48,6 +48,7 @@ final class JdbcDriver {
     boolean isOpen = runAction(id, call, absent -> {
       connections.put(id, dataSource.getConnection());
       connections.get(id).setAutoCommit(true);
+      describeSession(connections.get(id), call);
     });
     if (!isOpen && connections.containsKey(id)) {
       closeConnection(id);
@@ -110,6 +111,19 @@ final class JdbcDriver {
     runAction(id, 0, java.sql.Connection::close);
     connections.remove(id);
     return true;
+  }
+
+  /** pgjdbc has these two getters. With a threshold of 0, it keeps no statement prepared. */
+  private static void describeSession(java.sql.Connection connection, long call) {
+    Object session;
+    try {
+      session = connection.unwrap(java.sql.Connection.class);
+    } catch (SQLException error) {
+      session = connection;
+    }
+    Native.setSqlSession(call,
+        SqlErrors.callGetter(session, "getBackendPID") instanceof Integer id ? id : 0,
+        !Objects.equals(SqlErrors.callGetter(session, "getPrepareThreshold"), 0));
   }
 
   /** Returns to auto-commit mode also if {@code end} fails, and reports the first error. */

@@ -139,6 +139,9 @@ final class Native {
   static native void closeConsumer(long consumer, long timeout);
   static native void freeConsumer(long consumer);
   static native void failTransaction(long transaction, byte[] error, long status);
+  static native boolean hasSessionGuard(long transaction);
+  static native void requireSessionGuard(long transaction, long status);
+  static native void setStatementError(long transaction, byte[] error);
   static native void rejectInTransaction(long transaction, int index, int code, byte[] reason);
   static native void setReply(long transaction, int index, byte[] reply);
 
@@ -147,6 +150,7 @@ final class Native {
   static native void setSqlResult(long call, byte[] result);
   static native void setSqlError(long call, byte[] error);
   static native void addSqlWarning(long call, byte[] warning);
+  static native void setSqlSession(long call, long processId, boolean keepsStatements);
   static native boolean hasTransactionEnd(byte[] text);
 
   // fleet.cpp

@@ -14,8 +14,16 @@ final class SqlErrors {
       "source_function", "getRoutine");
   /** Bounds the search in a chain of causes that has a cycle. */
   private static final int MAX_CAUSE_COUNT = 100;
+  private static final String IN_FAILED_TRANSACTION = "25P02";
 
   private SqlErrors() {}
+
+  /** Returns whether the server has reported the error, and not because of an earlier one. */
+  static boolean isStatementError(SQLException error) {
+    SQLException source = findInnermostSqlException(error);
+    return callGetter(source, "getServerErrorMessage") != null
+        && !IN_FAILED_TRANSACTION.equals(source.getSQLState());
+  }
 
   static byte[] encodeError(Throwable failure) {
     Options error = new Options();
@@ -37,7 +45,7 @@ final class SqlErrors {
   }
 
   /** Returns null if {@code object} is null or lacks the method. The jar depends on no driver. */
-  private static Object callGetter(Object object, String name) {
+  static Object callGetter(Object object, String name) {
     try {
       return object == null ? null : object.getClass().getMethod(name).invoke(object);
     } catch (ReflectiveOperationException error) {

@@ -1,0 +1,82 @@
+// Whether `reject` stands after a failed statement is the same with libpq and with a driver.
+#include "tests/store/postgres_consumer_fixture.hpp"
+
+namespace pullwire {
+namespace {
+
+class RejectionRule : public PostgresConsumerTest {
+ protected:
+  /// `apply` rejects the tag 1 if `text` fails, and returns no error.
+  void send_to_rejecting_consumer(const char* text) {
+    open_consumer({.apply = [text](sql::Transaction& transaction, Messages messages) {
+      if (!transaction.query(text)) {
+        transaction.reject(*messages.front(), 7, "the statement has failed");
+      }
+      return Status();
+    }});
+    send_message(connection_, 1);
+  }
+
+  /// The same on the native handle, whose errors a TestDriver does not see.
+  void send_to_native_consumer(const char* text) {
+    open_consumer({.apply = [text](sql::Transaction& transaction, Messages messages) {
+      auto* handle = static_cast<PGconn*>(require_value(transaction.get_native_handle()));
+      PQclear(PQexec(handle, text));
+      if (PQtransactionStatus(handle) == PQTRANS_INERROR) {
+        transaction.reject(*messages.front(), 7, "the statement has failed");
+      }
+      return Status();
+    }});
+    send_message(connection_, 1);
+  }
+
+  void expect_delivery_after(const char* repair) {
+    wait_until([&] { return failure_count_ >= 2 || !sender_.poll_completions(0s).empty(); });
+    ASSERT_GE(failure_count_, 2);
+    run_script(repair);
+    EXPECT_EQ(wait_for_outcome(), Outcome::delivered);
+  }
+};
+
+TEST_P(RejectionRule, ItStandsAfterAViolatedConstraint) {
+  send_to_rejecting_consumer("INSERT INTO ledger (tag) VALUES (1000)");
+  EXPECT_EQ(wait_for_outcome(), Outcome::rejected);
+}
+
+TEST_P(RejectionRule, ItStandsAfterAnErrorThatAValueMayHaveCaused) {
+  run_script("CREATE EXTENSION pgcrypto");
+  send_to_rejecting_consumer("SELECT pgp_sym_decrypt('no ciphertext', 'secret')");
+  EXPECT_EQ(wait_for_outcome(), Outcome::rejected);
+}
+
+TEST_P(RejectionRule, AMissingTableOverridesIt) {
+  send_to_rejecting_consumer("INSERT INTO entries VALUES (1)");
+  expect_delivery_after("CREATE TABLE entries (tag BIGINT)");
+}
+
+TEST_P(RejectionRule, AMissingTableOnTheNativeHandleOverridesIt) {
+  send_to_native_consumer("INSERT INTO entries VALUES (1)");
+  expect_delivery_after("CREATE TABLE entries (tag BIGINT)");
+}
+
+TEST_P(RejectionRule, ASequenceThatRepeatsKeysOverridesIt) {
+  run_script(
+      "CREATE TABLE entries (id SERIAL PRIMARY KEY); INSERT INTO entries VALUES (1), (2), (3)");
+  send_to_rejecting_consumer("INSERT INTO entries DEFAULT VALUES");
+  EXPECT_EQ(wait_for_outcome(), Outcome::delivered);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drivers, RejectionRule, list_driver_styles(), name_driver_style);
+
+class NativeRejectionRule : public RejectionRule {};
+
+TEST_P(NativeRejectionRule, ItStandsAfterAViolatedConstraintOnTheHandleOfLibpq) {
+  send_to_native_consumer("INSERT INTO ledger (tag) VALUES (1000)");
+  EXPECT_EQ(wait_for_outcome(), Outcome::rejected);
+}
+
+INSTANTIATE_TEST_SUITE_P(Drivers, NativeRejectionRule, ::testing::Values(std::nullopt),
+                         name_driver_style);
+
+}  // namespace
+}  // namespace pullwire
