@@ -18,7 +18,7 @@ Status call_application(const std::string& name, const std::function<Status()>& 
   }
 }
 
-void call_handler(const ConsumerOptions& options, const std::string& name,
+bool call_handler(const ConsumerOptions& options, const std::string& name,
                   const std::function<void()>& handler) {
   const Status status = call_application(name, [&] {
     handler();
@@ -27,6 +27,7 @@ void call_handler(const ConsumerOptions& options, const std::string& name,
   if (!status) {
     log_warning(options, status.error().message);
   }
+  return static_cast<bool>(status);
 }
 
 void log_warning(const ConsumerOptions& options, std::string text) {

@@ -196,7 +196,8 @@ class PULLWIRE_API Receiver {
   std::vector<Message> receive_batch(Duration timeout, std::size_t max_count = 256);
   /// Returns the next message, or nothing after `timeout` or `close`.
   std::optional<Message> receive(Duration timeout);
-  /// Returns the available events without waiting.
+  /// Returns the available events without waiting. The result has at most one report of each kind
+  /// and sender, so that its acknowledgement covers no other; the next call returns the rest.
   std::vector<Event> poll_events();
   /// For use inside the library: logs, counts and queues an event of a consumer.
   void publish_event(Event event);

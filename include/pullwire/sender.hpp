@@ -38,8 +38,9 @@ struct SenderOptions {
   std::uint64_t max_message_size = 4_MiB;
   LogCallback log;
   KeyLogCallback key_log;
-  /// With true, EventKind::receipts_lost and EventKind::outbox_behind come again after each restart
-  /// until `acknowledge_reports`. With false, the next `poll_events` acknowledges them.
+  /// With true, the reports `receipts_lost`, `outbox_behind` and `storage_damaged` come again after
+  /// each restart until `acknowledge_reports`. With false, the next `poll_events` acknowledges
+  /// them.
   bool explicit_acknowledgement = false;
   /// A message is flagged as a possible repeat if another start may have used its tag. A directory
   /// outbox also accepts the tags of a connection or a group in their order: a send waits behind a
@@ -265,7 +266,7 @@ class PULLWIRE_API Sender {
   std::vector<Completion> poll_completions(Duration timeout);
   /// Returns the available events without waiting.
   std::vector<Event> poll_events();
-  /// Acknowledges the `receipts_lost` and `outbox_behind` events that `poll_events` has returned.
+  /// Acknowledges all reports that `poll_events` has returned, so handle each of them first.
   void acknowledge_reports();
   /// Returns a descriptor that is readable while completions or events are available.
   /// The sender owns it; do not read or close it.

@@ -265,7 +265,8 @@ pullwire_status pullwire_message_release(pullwire_message* message) {
 }
 
 pullwire_status pullwire_message_release_after(pullwire_message* message, int64_t delay) {
-  return settle_message(message, [&](Message& inner) { inner.release(read_timeout(delay)); });
+  return settle_message(
+      message, [&](Message& inner) { inner.release(Duration(std::max<std::int64_t>(delay, 0))); });
 }
 
 pullwire_status pullwire_message_settle_committed(pullwire_message* message,

@@ -415,8 +415,8 @@ void ReceiverShard::set_sender_policy(Instant now, const std::string& sender_nam
 }
 
 void ReceiverShard::acknowledge_reports(const std::string& sender_name, EventKind kind,
-                                        Instant raise_time) {
-  context_->reports.acknowledge_reports(sender_name, kind, raise_time);
+                                        Instant raise_time, std::optional<Priority> priority) {
+  context_->reports.acknowledge_reports(sender_name, kind, raise_time, priority);
   for (ConnectionRecord* record : context_->list_records(sender_name)) {
     context_->update_hold(*record);
   }

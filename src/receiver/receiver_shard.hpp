@@ -80,7 +80,7 @@ class ReceiverShard {
   void set_sender_policy(Instant now, const std::string& sender_name, const SenderPolicy& policy);
   /// See `ReportTracker::acknowledge_reports`.
   void acknowledge_reports(const std::string& sender_name, EventKind kind,
-                           Instant raise_time = kNever);
+                           Instant raise_time = kNever, std::optional<Priority> priority = {});
   /// Returns the names that have a session or an ownership.
   std::vector<std::string> list_senders() const;
   /// Ends the sender's sessions with `error`, and drops its queued and released messages.

@@ -66,20 +66,39 @@ void EventQueue::count_event(const Event& event) {
 
 void EventQueue::push_event(Event event) {
   count_event(event);
+  add_event(std::move(event));
+}
+
+void EventQueue::return_event(Event event) {
+  // The queued event is the later one, so its `settled_tags` must replace those of `event`.
+  if (auto later = merged_events_.extract({event.kind, event.peer_name, event.priority})) {
+    merge_event(event, std::move(later.mapped().event));
+  }
+  add_event(std::move(event));
+}
+
+void EventQueue::add_event(Event event) {
   has_unseen_event_ = true;
-  if (is_state_event(event.kind)) {
-    if (state_events_.size() == kMaxStateEventCount) {
-      state_events_.pop_front();
-    }
-    state_events_.push_back({next_position_++, std::move(event)});
+  if (!is_state_event(event.kind)) {
+    merge_entry({next_position_++, std::move(event)});
     return;
   }
-  const auto [entry, is_new] =
-      merged_events_.try_emplace({event.kind, event.peer_name, event.priority});
+  if (state_events_.size() == kMaxStateEventCount) {
+    if (state_events_.front().event.kind == EventKind::storage_damaged) {
+      merge_entry(std::move(state_events_.front()));
+    }
+    state_events_.pop_front();
+  }
+  state_events_.push_back({next_position_++, std::move(event)});
+}
+
+void EventQueue::merge_entry(Entry entry) {
+  const auto [queued, is_new] =
+      merged_events_.try_emplace({entry.event.kind, entry.event.peer_name, entry.event.priority});
   if (is_new) {
-    entry->second = {next_position_++, std::move(event)};
+    queued->second = std::move(entry);
   } else {
-    merge_event(entry->second.event, std::move(event));
+    merge_event(queued->second.event, std::move(entry.event));
   }
 }
 

@@ -14,10 +14,13 @@ inline constexpr std::size_t kMaxStateEventCount = 4096;
 
 /// Beyond kMaxStateEventCount, the oldest state event is dropped. An event that the application
 /// must act on (`writable`, `stored`, `receipts_lost`, `outbox_behind`) is never dropped, but is
-/// merged with a queued one of the same kind, peer and priority. Not thread-safe.
+/// merged with a queued one of the same kind, peer and priority. So is `storage_damaged` beyond
+/// that count. Not thread-safe.
 class EventQueue {
  public:
   void push_event(Event event);
+  /// Queues a taken event again, without counting it twice.
+  void return_event(Event event);
   /// Returns the events in the order in which they were first queued.
   std::vector<Event> take_events();
   bool empty() const { return state_events_.empty() && merged_events_.empty(); }
@@ -35,6 +38,8 @@ class EventQueue {
   };
 
   void count_event(const Event& event);
+  void add_event(Event event);
+  void merge_entry(Entry entry);
 
   HealthStatistics health_;
   std::uint64_t failing_storage_count_ = 0;

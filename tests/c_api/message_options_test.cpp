@@ -59,5 +59,16 @@ TEST_F(CApi, ReportsTheExpiryOfAHeldMessage) {
   ASSERT_OK(pullwire_message_release(expiring));
 }
 
+TEST_F(CApi, NegativeReleaseDelayCountsAsZero) {
+  open_receiver();
+  open_sender();
+  send_text("a", 1, nullptr);
+  ASSERT_OK(pullwire_message_release_after(receive_message(), -1));
+  pullwire_message* message = receive_message();
+  ASSERT_NE(message, nullptr);
+  EXPECT_TRUE(message->redelivered);
+  ASSERT_OK(pullwire_message_consume(message));
+}
+
 }  // namespace
 }  // namespace pullwire

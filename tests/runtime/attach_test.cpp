@@ -89,6 +89,44 @@ TEST_F(AttachRuntimeTest, ExplicitAcknowledgementIsNotImpliedByAPoll) {
   EXPECT_FALSE(start_and_poll({.explicit_acknowledgement = true}, [](Sender&) {}));
 }
 
+TEST_F(AttachRuntimeTest, DamageReportComesUntilItIsAcknowledged) {
+  {
+    Sender sender = open_durable_sender();
+    Connection connection = connect_sender(sender, {get_private_address()});
+    for (std::uint64_t tag = 1; tag <= 600; ++tag) {
+      ASSERT_TRUE(connection.try_send(make_payload(tag, 16_KiB), {.tag = tag}));
+    }
+    ASSERT_TRUE(connection.send(make_payload(601, 1), {.tag = 601}));
+  }
+  const std::filesystem::directory_iterator files(outbox_path_);
+  const auto segment = std::ranges::find(files, ".segment",
+                                         [](const auto& file) { return file.path().extension(); });
+  ASSERT_TRUE(segment != std::filesystem::directory_iterator());
+  std::filesystem::remove(segment->path());
+  const auto reports_damage = [&](SenderOptions options,
+                                  const std::function<void(Sender&)>& finish) {
+    Sender sender = open_durable_sender(std::move(options));
+    connect_sender(sender, receiver_.get_addresses());
+    wait_until([&] {
+      for (Message& message : receiver_.receive_batch(1ms)) {
+        message.consume();
+      }
+      for (Completion& completion : sender.poll_completions(0s)) {
+        completion.acknowledge();
+      }
+      return static_cast<bool>(sender.flush(0s));
+    });
+    const bool has_report =
+        std::ranges::count(sender.poll_events(), EventKind::storage_damaged, &Event::kind) != 0;
+    finish(sender);
+    return has_report;
+  };
+  EXPECT_TRUE(reports_damage({}, [](Sender&) {}));
+  EXPECT_TRUE(reports_damage({.explicit_acknowledgement = true}, &Sender::poll_events));
+  EXPECT_TRUE(reports_damage({}, &Sender::poll_events));
+  EXPECT_FALSE(reports_damage({}, [](Sender&) {}));
+}
+
 TEST_F(AttachRuntimeTest, DiagnosticDoesNotDisconnectTheOutboxOfItsName) {
   Sender sender = open_sender({.outbox = Outbox::in_memory("ledger")});
   Connection connection = connect_sender(sender, receiver_.get_addresses());

@@ -17,5 +17,14 @@ TEST(MergedEventTest, CoversEveryLostRange) {
   EXPECT_EQ(queue.take_events().at(0).ranges.back().sequences, (SequenceRange{0, 9999}));
 }
 
+TEST(MergedEventTest, DamageReportSurvivesAFullQueue) {
+  EventQueue queue;
+  queue.push_event({.kind = EventKind::storage_damaged});
+  for (std::size_t index = 0; index < kMaxStateEventCount; ++index) {
+    queue.push_event({.kind = EventKind::connect_failed});
+  }
+  EXPECT_EQ(queue.take_events().at(0).kind, EventKind::storage_damaged);
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -214,16 +214,18 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
   return status;
 }
 
-/// Runs `call` with the GIL. Nothing can handle its exception.
-void call_handler(const std::function<void()>& call) {
+/// Runs `call` with the GIL, and returns whether it has returned. Nothing can handle its exception.
+bool call_handler(const std::function<void()>& call) {
   const CallbackScope scope;
   if (!scope) {
-    return;
+    return false;
   }
   try {
     call();
+    return true;
   } catch (py::error_already_set& error) {
     error.discard_as_unraisable("pullwire consumer callback");
+    return false;
   }
 }
 
@@ -267,7 +269,10 @@ std::shared_ptr<Consumer> open_consumer(const py::object& database, const py::di
       .max_batch_size = arguments["max_batch_size"].cast<std::size_t>()};
   options.handle_event = [handler = share_object(arguments["on_event"])](Receiver& /*receiver*/,
                                                                          const Event& event) {
-    call_handler([&] { (*handler)(convert_events({event})[0]); });
+    if (!call_handler([&] { (*handler)(convert_events({event})[0]); })) {
+      // The consumer then leaves a report unacknowledged.
+      throw std::runtime_error("on_event has not returned");
+    }
   };
   if (!arguments["on_failure"].is_none()) {
     options.handle_failure = [handler = share_object(arguments["on_failure"])](

@@ -119,6 +119,7 @@ pullwire_status pullwire_message_consume_all(pullwire_message* const* messages, 
 pullwire_status pullwire_message_reject(pullwire_message* message, uint32_t code,
                                         const char* reason, size_t reason_size);
 pullwire_status pullwire_message_release(pullwire_message* message);
+/* delay is in nanoseconds. A negative delay counts as 0. */
 pullwire_status pullwire_message_release_after(pullwire_message* message, int64_t delay);
 /* `receipt` is the one made for `message` that the application has committed to its own store. */
 pullwire_status pullwire_message_settle_committed(pullwire_message* message,

@@ -58,10 +58,11 @@ void ReportTracker::add_report(Instant now, const ConnectionKey& key, EventKind 
 }
 
 void ReportTracker::acknowledge_reports(const std::string& sender_name, EventKind kind,
-                                        Instant raise_time) {
+                                        Instant raise_time, std::optional<Priority> priority) {
   for (auto entry = reports_.lower_bound({{sender_name}, {}});
        entry != reports_.end() && entry->first.first.sender_name == sender_name;) {
-    if (entry->first.second == kind && entry->second.raise_time <= raise_time) {
+    if (entry->first.second == kind && entry->second.raise_time <= raise_time &&
+        (!priority || get_connection_priority(entry->first.first.connection_name) == priority)) {
       acknowledged_ids_.emplace(entry->second.id, entry->first.first);
       entry = reports_.erase(entry);
     } else {

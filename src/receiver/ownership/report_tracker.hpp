@@ -23,8 +23,10 @@ class ReportTracker {
     return reports_.contains({key, kind});
   }
   std::size_t count_reports() const { return reports_.size(); }
-  /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`.
-  void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time);
+  /// Acknowledges the sender's reports of `kind` that were raised until `raise_time`. Without
+  /// `priority`, it covers both classes.
+  void acknowledge_reports(const std::string& sender_name, EventKind kind, Instant raise_time,
+                           std::optional<Priority> priority = {});
   /// Removes the sending application's `receipts_lost` report `id` from the store.
   void acknowledge_sender_loss(const ConnectionKey& key, const UniqueId& id) {
     sender_acknowledged_ids_.emplace(id, key);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <set>
 
 namespace pullwire {
 namespace {
@@ -47,8 +48,8 @@ void Inbox::publish_events(std::vector<Event>& events, Instant raise_time) {
   {
     const std::lock_guard lock(mutex_);
     for (Event& event : events) {
-      if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {
-        queued_report_times_[{event.peer_name, event.kind}] = raise_time;
+      if (is_rollback_report(event)) {
+        get_report_times(event).queued_time = raise_time;
       }
       events_.push_event(std::move(event));
     }
@@ -104,18 +105,45 @@ HealthStatistics Inbox::get_health() {
 
 std::vector<Event> Inbox::take_events() {
   const std::lock_guard lock(mutex_);
-  std::vector<Event> events = events_.take_events();
-  for (const auto& [key, time] : std::exchange(queued_report_times_, {})) {
-    polled_report_times_[key] = time;
+  std::vector<Event> events;
+  std::set<std::pair<std::string, EventKind>> taken_reports;
+  std::set<std::string> deferred_names;
+  for (Event& event : events_.take_events()) {
+    if (deferred_names.contains(event.peer_name) ||
+        (is_rollback_report(event) && !taken_reports.emplace(event.peer_name, event.kind).second)) {
+      deferred_names.insert(event.peer_name);
+      events_.return_event(std::move(event));
+      continue;
+    }
+    if (is_rollback_report(event)) {
+      ReportTimes& times = get_report_times(event);
+      times.taken_time = times.queued_time;
+    }
+    events.push_back(std::move(event));
   }
   update_signal();
   return events;
 }
 
-Instant Inbox::get_polled_report_time(const std::string& sender_name, EventKind kind) {
+void Inbox::mark_report_polled(const Event& report) {
   const std::lock_guard lock(mutex_);
-  const auto found = polled_report_times_.find({sender_name, kind});
-  return found == polled_report_times_.end() ? Instant::min() : found->second;
+  ReportTimes& times = get_report_times(report);
+  times.previous_polled_time = std::exchange(times.polled_time, times.taken_time);
+}
+
+void Inbox::return_report(Event report) {
+  const std::lock_guard lock(mutex_);
+  ReportTimes& times = get_report_times(report);
+  times.polled_time = times.previous_polled_time;
+  events_.return_event(std::move(report));
+  update_signal();
+}
+
+Instant Inbox::get_polled_report_time(const std::string& sender_name, EventKind kind,
+                                      Priority priority) {
+  const std::lock_guard lock(mutex_);
+  const auto found = report_times_.find({sender_name, kind, priority});
+  return found == report_times_.end() ? Instant::min() : found->second.polled_time;
 }
 
 int Inbox::observe_descriptor() {

@@ -18,6 +18,10 @@
 
 namespace pullwire {
 
+inline bool is_rollback_report(const Event& event) {
+  return event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind;
+}
+
 /// Passes messages and events to the application, and settlements back to the I/O threads.
 /// Messages share its ownership, so it may outlive the receiver. Thread-safe.
 class Inbox : public ProcessBound {
@@ -45,9 +49,15 @@ class Inbox : public ProcessBound {
   DeliveryList wait_for_deliveries(Instant deadline, PopRequest request, bool stops_at_event);
   /// Returns true at `deadline` or once an event is queued, and false after `stop_deliveries`.
   bool wait_for_event(Instant deadline);
+  /// An acknowledgement names only a sender and a kind, so the result has at most one report for
+  /// each such pair. A second report and the later events of its sender stay queued.
   std::vector<Event> take_events();
-  /// Returns until when `take_events` has returned all of the sender's reports of `kind`.
-  Instant get_polled_report_time(const std::string& sender_name, EventKind kind);
+  /// Lets acknowledgements cover `report`, which the latest `take_events` has returned.
+  void mark_report_polled(const Event& report);
+  /// Undoes `mark_report_polled`, and queues `report` again.
+  void return_report(Event report);
+  /// Returns until when the application has got all reports of that sender, kind and priority.
+  Instant get_polled_report_time(const std::string& sender_name, EventKind kind, Priority priority);
   HealthStatistics get_health();
   int observe_descriptor();
 
@@ -72,6 +82,18 @@ class Inbox : public ProcessBound {
     std::uint64_t notification_count = 0;
   };
 
+  /// The `raise_time` of the latest report that has reached each stage.
+  struct ReportTimes {
+    Instant queued_time = Instant::min();
+    Instant taken_time = Instant::min();
+    Instant polled_time = Instant::min();
+    Instant previous_polled_time = Instant::min();
+  };
+
+  /// Requires `mutex_`.
+  ReportTimes& get_report_times(const Event& report) {
+    return report_times_[{report.peer_name, report.kind, report.priority}];
+  }
   void pop_deliveries(const PopRequest& request, DeliveryList& handed);
   /// Passes on what the queue has for the shards and the application.
   void forward_queue_output();
@@ -96,8 +118,7 @@ class Inbox : public ProcessBound {
   std::vector<Waiters> waiters_;
   std::condition_variable event_condition_;
   EventQueue events_;
-  std::map<std::pair<std::string, EventKind>, Instant> queued_report_times_;
-  std::map<std::pair<std::string, EventKind>, Instant> polled_report_times_;
+  std::map<std::tuple<std::string, EventKind, Priority>, ReportTimes> report_times_;
   LevelSignal signal_;
   Duration poll_interval_{};
   Instant poll_end_time_;

@@ -31,6 +31,10 @@ bool PartitionedReceiver::wait_for_event(Duration timeout) {
   return receiver_.runtime_->get_inbox()->wait_for_event(make_deadline(timeout));
 }
 
+bool PartitionedReceiver::dispatch_events(const std::function<bool(const Event&)>& handle_event) {
+  return receiver_.runtime_->dispatch_events(handle_event);
+}
+
 void PartitionedReceiver::stop_deliveries() {
   receiver_.runtime_->get_inbox()->stop_deliveries();
 }

@@ -24,6 +24,10 @@ class PULLWIRE_API PartitionedReceiver {
       const std::unordered_map<std::string, std::size_t>& sender_limits);
   /// Waits up to `timeout` for an event. Returns false, at once, when `receive_batch` has no value.
   bool wait_for_event(Duration timeout);
+  /// Replaces `Receiver::poll_events`. No acknowledgement covers a report before `handle_event` has
+  /// got it. If that returns false for a report, the report is queued again and the result is
+  /// false.
+  bool dispatch_events(const std::function<bool(const Event&)>& handle_event);
   void stop_deliveries();
 
  private:

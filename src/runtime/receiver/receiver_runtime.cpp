@@ -279,10 +279,12 @@ void ReceiverRuntime::disconnect_sender(const std::string& sender_name, const Er
 }
 
 void ReceiverRuntime::acknowledge_reports(const std::string& sender_name, EventKind kind) {
-  const Instant raise_time = inbox_->get_polled_report_time(sender_name, kind);
-  get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant /*now*/) {
-    shard.acknowledge_reports(sender_name, kind, raise_time);
-  });
+  for (const Priority priority : {Priority::normal, Priority::high}) {
+    const Instant raise_time = inbox_->get_polled_report_time(sender_name, kind, priority);
+    get_shard_thread(sender_name).update_shard([&](ReceiverShard& shard, Instant /*now*/) {
+      shard.acknowledge_reports(sender_name, kind, raise_time, priority);
+    });
+  }
 }
 
 std::vector<Event> ReceiverRuntime::poll_events() {
@@ -295,11 +297,32 @@ std::vector<Event> ReceiverRuntime::poll_events() {
   std::vector<Event> events = inbox_->take_events();
   lock.lock();
   for (const Event& event : events) {
+    if (is_rollback_report(event)) {
+      inbox_->mark_report_polled(event);
+    }
     if (event.kind == EventKind::outbox_behind && !acknowledges_explicitly_) {
       polled_names_.push_back(event.peer_name);
     }
   }
   return events;
+}
+
+bool ReceiverRuntime::dispatch_events(const std::function<bool(const Event&)>& handle_event) {
+  bool has_handled_reports = true;
+  for (Event& event : inbox_->take_events()) {
+    if (!is_rollback_report(event)) {
+      handle_event(event);
+      continue;
+    }
+    inbox_->mark_report_polled(event);
+    if (!handle_event(event)) {
+      inbox_->return_report(std::move(event));
+      has_handled_reports = false;
+    } else if (event.kind == EventKind::outbox_behind && !acknowledges_explicitly_) {
+      acknowledge_reports(event.peer_name, event.kind);
+    }
+  }
+  return has_handled_reports;
 }
 
 void ReceiverRuntime::report_failure(const HandshakeFailure& failure) {

@@ -32,7 +32,9 @@ class ReceiverRuntime : public ProcessBound {
   /// Calls `change`, which uses a setter of the core, and lets every shard act on it.
   Status update_core(const std::function<Status(ReceiverCore&)>& change);
   std::vector<Event> poll_events();
-  /// Covers only the reports that `poll_events` has returned.
+  /// See `PartitionedReceiver::dispatch_events`.
+  bool dispatch_events(const std::function<bool(const Event&)>& handle_event);
+  /// Covers only the reports that `poll_events` has returned, or `handle_event` has got.
   void acknowledge_reports(const std::string& sender_name, EventKind kind);
   void disconnect_sender(const std::string& sender_name, const Error& error);
   Status set_credentials(Credentials credentials);

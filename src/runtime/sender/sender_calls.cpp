@@ -171,7 +171,8 @@ Result<MessageId> SenderRuntime::submit_message(Destination destination, Payload
   if (id && is_durable_ && deadline) {
     const Instant sync_deadline =
         options.sync_timeout ? make_deadline(*options.sync_timeout) : *deadline;
-    if (const Status status = wait_until_stored(connection_index, id->sequence, sync_deadline);
+    if (const Status status =
+            wait_until_stored(connection_index, id->sequence, sync_deadline, read_clock());
         !status) {
       return status.error();
     }
@@ -248,8 +249,8 @@ void SenderRuntime::end_turn(std::uint32_t connection_index, Instant expiry_time
 }
 
 Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
-                                        Instant deadline) {
-  const Instant healthy_deadline = std::max(deadline, make_deadline(kMinSyncTimeout));
+                                        Instant deadline, Instant start_time) {
+  const Instant healthy_deadline = std::max(deadline, start_time + kMinSyncTimeout);
   Lock lock(mutex_);
   OutboxScheduler& outbox = core_.get_outbox();
   while (core_.get_progress(connection_index).stored_sequence <= sequence) {
@@ -280,8 +281,12 @@ Status SenderRuntime::withdraw_unstored_message(const MessageId& id) {
   Lock lock(mutex_);
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     if (core_.get_outbox().get_ledger(index).has_accepted(id)) {
+      // A binding makes these calls from a few threads, so they must not each wait for a hung disk.
+      const Instant now = read_clock();
+      const bool is_stalled = is_request_out_ && now >= request_start_time_ + kMinSyncTimeout;
+      const Instant start_time = is_stalled ? request_start_time_ : now;
       lock.unlock();
-      return wait_until_stored(index, id.sequence, read_clock());
+      return wait_until_stored(index, id.sequence, now, start_time);
     }
   }
   // Only a message that was stored and has finished leaves its ledger.
@@ -552,16 +557,12 @@ std::vector<Completion> SenderRuntime::wait_for_completions(
 
 std::vector<Event> SenderRuntime::take_events() noexcept {
   Lock lock(mutex_);
-  const bool has_acknowledged = !has_explicit_acknowledgement_ && state_ != State::shut_down &&
-                                core_.acknowledge_reports(read_clock());
+  const bool has_acknowledged = !has_explicit_acknowledgement_ && acknowledge_polled_reports();
   core_.mark_reports_seen();
+  has_polled_damage_ |= std::exchange(has_queued_damage_, false);
   signal_.set_level(!completions_.empty());
   std::vector<Event> events = events_.take_events();
-  const bool has_damage = std::ranges::count(events, EventKind::storage_damaged, &Event::kind) != 0;
-  if (has_damage) {
-    core_.get_outbox().acknowledge_damage_report(read_clock());
-  }
-  if (has_acknowledged || has_damage) {
+  if (has_acknowledged) {
     finish_update(lock);
   }
   return events;
@@ -569,9 +570,27 @@ std::vector<Event> SenderRuntime::take_events() noexcept {
 
 void SenderRuntime::acknowledge_reports() noexcept {
   Lock lock(mutex_);
-  if (state_ != State::shut_down && core_.acknowledge_reports(read_clock())) {
+  if (acknowledge_polled_reports()) {
     finish_update(lock);
   }
+}
+
+bool SenderRuntime::acknowledge_polled_reports() {
+  if (state_ == State::shut_down) {
+    return false;
+  }
+  const Instant now = read_clock();
+  const bool has_polled_damage = has_polled_damage_;
+  if (has_polled_damage) {
+    // The outbox erases all its damage reports at once, so a report that has not been polled
+    // postpones the acknowledgement.
+    collect_output(now);
+    has_polled_damage_ = has_queued_damage_;
+    if (!has_queued_damage_) {
+      core_.get_outbox().acknowledge_damage_report(now);
+    }
+  }
+  return core_.acknowledge_reports(now) || has_polled_damage;
 }
 
 int SenderRuntime::observe_descriptor() {

@@ -282,6 +282,7 @@ void SenderRuntime::collect_output(Instant now) {
   if (state_ < State::closed || (state_ == State::closed && commit_status_)) {
     if (const OutboxRequest* request = core_.take_outbox_request(now)) {
       is_request_out_ = true;
+      request_start_time_ = now;
       outbox_worker_.post_task([this, request] { execute_outbox_request(*request); });
     }
   }
@@ -298,6 +299,7 @@ void SenderRuntime::publish_event(Event event) {
   if (event.kind == EventKind::outbox_behind || event.kind == EventKind::storage_damaged) {
     tag_order_.allow_late_tags();
   }
+  has_queued_damage_ |= event.kind == EventKind::storage_damaged;
   // Each commit has a `stored` event, and an outbox in memory is behind after every restart.
   if (event.kind != (is_durable_ ? EventKind::stored : EventKind::outbox_behind)) {
     logger_.write_event(event);
@@ -392,10 +394,15 @@ void SenderRuntime::destroy_outbox() {
 }
 
 void SenderRuntime::note_withdrawals(Lock& lock) {
+  // The calls that come after a write has exceeded its timeout do not wait for it.
+  if (written_note_count_ == requested_note_count_) {
+    note_deadline_ = make_deadline(kWithdrawalNoteTimeout);
+  }
   const std::uint64_t count = ++requested_note_count_;
   withdrawal_worker_.post_task([this] { write_withdrawals(); });
-  progress_condition_.wait_until(lock, make_deadline(kWithdrawalNoteTimeout),
-                                 [&] { return written_note_count_ >= count; });
+  progress_condition_.wait_until(
+      lock, read_clock() < note_deadline_ ? make_deadline(kWithdrawalNoteTimeout) : note_deadline_,
+      [&] { return written_note_count_ >= count; });
 }
 
 void SenderRuntime::write_withdrawals() {
@@ -411,6 +418,7 @@ void SenderRuntime::write_withdrawals() {
     logger_.write_line(LogLevel::warning, status.error().message);
   }
   written_note_count_ = count;
+  note_deadline_ = make_deadline(kWithdrawalNoteTimeout);
   progress_condition_.notify_all();
 }
 
@@ -447,6 +455,12 @@ Status SenderRuntime::close(Duration timeout) noexcept {
   }
   Lock lock(mutex_);
   state_ = State::draining;
+  // A caller that waits after `would_block` tries again, and gets `closed`.
+  for (const ConnectionState& connection : connections_) {
+    publish_event({.kind = EventKind::writable,
+                   .peer_name = connection.name,
+                   .priority = connection.priority});
+  }
   has_progress_ = true;
   notify_application(lock);
   const Status drain_status = flush(std::nullopt, timeout, true);

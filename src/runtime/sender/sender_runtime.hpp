@@ -148,6 +148,8 @@ class SenderRuntime : public ProcessBound {
   }
   void collect_output(Instant now);
   void publish_event(Event event);
+  /// Returns whether the caller must call `finish_update`.
+  bool acknowledge_polled_reports();
   /// Follows every input to the core: polls it and sets the timer.
   void process_input();
   /// Calls `process_input` and `notify_application`.
@@ -203,9 +205,10 @@ class SenderRuntime : public ProcessBound {
   Result<MessageId> submit_message(Destination destination, Payload&& payload,
                                    std::uint32_t saved_size, const SendOptions& options,
                                    std::optional<Instant> deadline) noexcept;
-  /// Withdraws the message if it is not stored by `deadline`.
-  Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence,
-                           Instant deadline);
+  /// Withdraws the message if it is not stored by `deadline`. A disk that has not failed gets at
+  /// least 250 ms from `start_time`.
+  Status wait_until_stored(std::uint32_t connection_index, std::uint64_t sequence, Instant deadline,
+                           Instant start_time);
   /// Tells the next start which withdrawn messages are in doubt, and waits briefly for that write.
   void note_withdrawals(Lock& lock);
   void write_withdrawals();
@@ -272,6 +275,7 @@ class SenderRuntime : public ProcessBound {
   /// A connection was added, and `poll_core` has not started its handshake yet.
   bool has_new_connection_ = false;
   bool is_request_out_ = false;
+  Instant request_start_time_;
   /// When the outbox next checks that its journal was not cut short.
   Instant repair_time_;
   Status commit_status_;
@@ -280,6 +284,8 @@ class SenderRuntime : public ProcessBound {
   /// How many calls of `note_withdrawals` there were, and how many of them a write has covered.
   std::uint64_t requested_note_count_ = 0;
   std::uint64_t written_note_count_ = 0;
+  /// When the running write of a note exceeds its timeout.
+  Instant note_deadline_;
   /// `close` no longer waits for the outbox.
   bool has_closed_ = false;
   /// The application has acknowledged an outcome after `has_closed_` was set.
@@ -288,6 +294,9 @@ class SenderRuntime : public ProcessBound {
   std::vector<Completion::Data> completions_;
   std::vector<Event> new_events_;
   EventQueue events_;
+  /// Whether `events_` has a `storage_damaged`, and whether a polled one is unacknowledged.
+  bool has_queued_damage_ = false;
+  bool has_polled_damage_ = false;
   LevelSignal signal_;
   /// Signals completions, events and `close`.
   FutexCondition output_condition_;
