@@ -28,7 +28,7 @@ An independent tester (a model) ran 87a8676 on a tmpfs of ten sizes. The two tha
 The refusal stays, because it loses nothing and a cut has the same bytes. Its message names the remedy.
 
 A larger checkpoint extends its file, and the seal behind it is not synced, so a power loss leaves the same bytes as a cut there. Format 1 preallocates nothing, appends each commit over
-its unsynced seal, and writes the other file only at an opening or a checkpoint, without an offset. A cut behind its checkpoint is therefore byte for byte what a crash during that commit leaves, and cannot be refused.
+its unsynced seal, and writes the other file only at an opening or a checkpoint, without an offset. A cut behind its checkpoint is therefore byte for byte what a crash during that commit leaves, and cannot be refused. It is [reported](bugs/cut-old-outbox-unreported.md) instead.
 
 ## Costs
 

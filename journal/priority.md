@@ -36,6 +36,8 @@ On a simulated disk of 20 MB/s that is writing and reading 60 MB, an urgent mess
 
 ## The last stored tag
 
+[The order of tags](bugs/last-tag-skips-waiting-send.md) has since replaced this choice for programs with increasing tags. The core still keeps a tag for each class.
+
 At first `last_stored_tag` covered both classes. A high message could pass a normal `send` that waited for room, and an application that continued after that tag lost the normal message.
 
 | Option | Judgement |
