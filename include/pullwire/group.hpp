@@ -41,7 +41,7 @@ class PULLWIRE_API Group {
   Result<MessageId> try_send(SharedPayload payload, const SendOptions& options = {});
 
   /// The lanes or the members' connections in their order, then the former connections for which
-  /// the outbox still holds messages or outcomes.
+  /// the outbox still holds messages or outcomes or, without increasing tags, the highest tag.
   const std::vector<Connection>& get_connections() const { return connections_; }
   /// Returns the index in `get_connections()` of the lane or member that takes `key`.
   std::size_t get_member_index(std::uint64_t key) const;
