@@ -6,6 +6,7 @@
 #include <atomic>
 #include <future>
 
+#include "runtime/sender/pending_flush.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
 
@@ -94,6 +95,18 @@ TEST_F(StalledDiskTest, MessageWhoseSendTimedOutIsNotRecovered) {
   wait_for_faulty_write();
   expect_only_first_message();
   EXPECT_EQ(std::filesystem::file_size(path) / 4_KiB, block_count) << "it needed free space";
+}
+
+TEST_F(StalledDiskTest, RepeatedAbortHasTheSameResult) {
+  const MessageId id = unwrap_result(connection_.try_send(make_payload(2, 100), {.tag = 2}));
+  const PendingFlush flush(sender_);
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    EXPECT_THAT(flush.withdraw_unstored_message(id), IsError(ErrorCode::timeout, "has not stored"));
+    EXPECT_EQ(sender_.get_statistics().connections.at(0).pending_messages, 1U);
+  }
+  set_disk_state(DiskState::working);
+  send_message(connection_, 3);
+  EXPECT_THAT(flush.withdraw_unstored_message(id), IsError(ErrorCode::timeout, "has not stored"));
 }
 
 TEST_F(StalledDiskTest, FlushDoesNotWaitForAMessageWhoseSendTimedOut) {

@@ -253,17 +253,20 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
   const Instant healthy_deadline = std::max(deadline, start_time + kMinSyncTimeout);
   Lock lock(mutex_);
   OutboxScheduler& outbox = core_.get_outbox();
-  while (core_.get_progress(connection_index).stored_sequence <= sequence) {
-    if (has_closed_) {
+  MessageLedger& ledger = outbox.get_ledger(connection_index);
+  // The cancellation of a withdrawn message advances `stored_sequence` too.
+  while (ledger.get_progress().stored_sequence <= sequence || ledger.was_withdrawn(sequence)) {
+    if (has_closed_ || (state_ >= State::closed && ledger.was_withdrawn(sequence))) {
       return Error{ErrorCode::closed, "the sender was closed before the outbox stored the message"};
     }
     const Instant limit = state_ >= State::closed ? kNever
                           : outbox.has_failed()   ? deadline
                                                   : healthy_deadline;
-    if (read_clock() >= limit) {
-      MessageLedger& ledger = outbox.get_ledger(connection_index);
-      ledger.withdraw_message(sequence);
-      forget_unstored_tags();
+    if (ledger.was_withdrawn(sequence) || read_clock() >= limit) {
+      if (!ledger.was_withdrawn(sequence)) {
+        ledger.withdraw_message(sequence);
+        forget_unstored_tags();
+      }
       if (ledger.is_withdrawal_in_doubt(sequence)) {
         note_withdrawals(lock);
       }
