@@ -121,6 +121,34 @@ TEST_P(LostLaneTest, SegmentsKeepTheAttachStates) {
   }
 }
 
+TEST(LostCheckpoint, FormerConnectionKeepsItsAttachStateAndNamesItsMessage) {
+  const std::vector attach_state{std::byte{7}};
+  lab::FakeDisk disk(1);
+  SystemRandom random;
+  const auto open_outbox = [&](std::uint64_t checkpoint_offset) {
+    return require_value(open_directory_outbox(disk, random, "/outbox",
+                                               {.min_checkpoint_offset = checkpoint_offset}));
+  };
+  require_success(open_outbox(128_KiB).store->commit_records(
+      Records{{"former", StoredAttachState{attach_state}},
+              {"former", StreamStart{make_id(1), 0}},
+              {"former", make_message(0, 100)}}));
+  {
+    const OpenedOutbox outbox = open_outbox(0);
+    while (require_value(inspect_outbox(disk, "/outbox")).log.generation == 1) {
+      require_success(outbox.store->commit_records(Records{{"lane", StoredLastTag{200}}}));
+    }
+    require_success(outbox.store->commit_records(Records{{"lane", StoredLastTag{201}}}));
+  }
+  lab::DiskImage image = disk.take_snapshot();
+  std::fill_n(image.at("/outbox/outbox.1.log").begin(), 2 * kFileBlockSize, std::byte{});
+  disk.restore_snapshot(image);
+  const RecoveredConnection former = open_outbox(128_KiB).recovered.connections["former"];
+  EXPECT_EQ(former.attach_state, attach_state);
+  ASSERT_EQ(former.damaged_ranges.size(), 1U);
+  EXPECT_EQ(former.damaged_ranges[0].sequences, (SequenceRange{0, 1}));
+}
+
 // The smaller offset causes one checkpoint.
 INSTANTIATE_TEST_SUITE_P(CheckpointOffsets, LostLaneTest, testing::Values(128_KiB, 80_KiB));
 

@@ -356,9 +356,15 @@ class DirectoryOutbox final : public OutboxStore {
     // Any intact commit then names the messages that damage has destroyed before it, which its
     // own tags would otherwise hide from an application that continues after the last one.
     for (const std::string& name : unfinished_names_) {
-      if (!additions.contains(name)) {
-        encoder.set_connection(name);
+      if (additions.contains(name)) {
+        continue;
+      }
+      encoder.set_connection(name);
+      // Only the attach state ties a former connection, which gets no message, to its group.
+      if (active_names_.contains(name)) {
         state_.get_connection(name).encode_short_summary(encoder);
+      } else {
+        state_.get_connection(name).encode_summary(encoder);
       }
     }
     for (const std::string& name : std::views::keys(additions)) {
@@ -397,6 +403,9 @@ class DirectoryOutbox final : public OutboxStore {
     ++state_.commit_number;
     state_size_ -= state_.estimate_encoded_size(std::views::keys(additions));
     for (const auto& [name, addition] : additions) {
+      if (!addition.messages.empty()) {
+        active_names_.insert(name);
+      }
       fingerprint_copiers_.at(name).finish_commit(state_.get_connection(name),
                                                   addition.copied_segments);
     }
@@ -488,6 +497,8 @@ class DirectoryOutbox final : public OutboxStore {
   std::map<std::string, FingerprintCopier> fingerprint_copiers_;
   /// The connections that have a pending message or an unacknowledged outcome.
   std::set<std::string> unfinished_names_;
+  /// The connections that have stored a message since the opening.
+  std::set<std::string> active_names_;
   std::uint64_t reserve_size_;
   std::uint64_t segment_charge_;
   std::uint64_t next_segment_id_;
