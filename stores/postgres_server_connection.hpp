@@ -34,7 +34,7 @@ class ServerConnection : public sql::Connection {
   std::optional<Error> take_statement_error() final;
   bool has_ambiguous_error() const final { return has_ambiguous_error_; }
   bool take_disk_failure() final { return std::exchange(has_disk_failed_, false); }
-  bool has_lock_timeout() const final { return error_state_ == "55P03"; }
+  bool take_lock_timeout() final { return std::exchange(has_lock_timeout_, false); }
   Status check_deferred_constraints() final;
   sql::SequenceFault find_sequence_fault(const MessageId& id) final;
 
@@ -56,6 +56,7 @@ class ServerConnection : public sql::Connection {
 
  private:
   bool has_disk_failed_ = false;
+  bool has_lock_timeout_ = false;
   bool is_guard_required_ = false;
   std::optional<sql::Statement> transaction_settings_;
   std::optional<ErrorReport> statement_error_;

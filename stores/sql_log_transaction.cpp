@@ -8,15 +8,37 @@ Value make_entry_key(const LogId& log_id) {
   return Blob{"\xffl" + std::get<Blob>(encode_id(log_id)).bytes};
 }
 
+std::vector<Row> make_condition_batch(std::span<const RowCondition> conditions) {
+  std::vector<Row> batch;
+  for (const auto& [key, token] : conditions) {
+    batch.push_back({Blob{key}, Blob{token}});
+  }
+  return batch;
+}
+
 }  // namespace
 
 Status LogTransaction::lock_selected_rows(std::span<const RowCondition> conditions) {
-  Statement statement{get_dialect().log.lock_selected_rows};
-  for (const auto& [key, token] : conditions) {
-    statement.batch.push_back({Blob{key}, Blob{token}});
-  }
-  queue_statement(std::move(statement));
+  queue_statement({.text = get_dialect().log.lock_selected_rows,
+                   .parameters = {std::int64_t{timeouts_.row_timeout.count()}},
+                   .batch = make_condition_batch(conditions),
+                   .has_unused_rows = true});
   return {};
+}
+
+Result<std::vector<std::string>> LogTransaction::list_locked_rows(
+    std::span<const RowCondition> conditions) {
+  queue_begin();
+  auto rows = run_query(
+      {.text = get_dialect().log.list_locked_rows, .batch = make_condition_batch(conditions)});
+  if (const Status status = rows ? roll_back() : rows.error(); !status) {
+    return status.error();
+  }
+  std::vector<std::string> keys;
+  for (Row& row : *rows) {
+    keys.push_back(std::move(std::get<Blob>(row.at(0)).bytes));
+  }
+  return keys;
 }
 
 Status LogTransaction::append_entry(const LogId& log_id, LogEntry entry,
@@ -29,14 +51,14 @@ Status LogTransaction::append_entry(const LogId& log_id, LogEntry entry,
 
 void LogTransaction::queue_append_at_end(const LogId& log_id, std::string bytes) {
   const auto limit_lock_wait = [this](std::int64_t timeout_ms) {
-    if (append_timeout_ms_ != 0) {
+    if (has_lock_timeouts()) {
       queue_statement({.text = get_dialect().limit_lock_wait,
                        .parameters = {timeout_ms},
                        .is_instant = true,
                        .has_unused_rows = true});
     }
   };
-  limit_lock_wait(append_timeout_ms_);
+  limit_lock_wait(timeouts_.append_timeout.count());
   queue_statement(
       {get_dialect().log.append_at_end, {make_entry_key(log_id), Blob{std::move(bytes)}}});
   limit_lock_wait(0);
@@ -44,7 +66,7 @@ void LogTransaction::queue_append_at_end(const LogId& log_id, std::string bytes)
 
 Status LogTransaction::append_at_end(const LogId& log_id, std::string bytes) {
   queue_append_at_end(log_id, std::move(bytes));
-  return {};
+  return finish_append();
 }
 
 Status LogTransaction::commit_at_end(const LogId& log_id, std::string bytes) {
@@ -53,7 +75,12 @@ Status LogTransaction::commit_at_end(const LogId& log_id, std::string bytes) {
   queue_append_at_end(log_id, std::move(bytes));
   queue_lazy_commit();
   queue_begin();
-  return {};
+  return finish_append();
+}
+
+Status LogTransaction::finish_append() {
+  const auto rows = has_lock_timeouts() ? run_own_statements() : std::vector<Row>();
+  return rows ? Status() : rows.error();
 }
 
 Result<std::vector<std::vector<LogEntry>>> LogTransaction::read_entries(

@@ -15,6 +15,9 @@ class LogTransaction : public RowTransaction, public LogTable {
 
   LogTable* get_log_table() override { return get_dialect().has_receipt_log() ? this : nullptr; }
 
+  void limit_lock_waits(const LockTimeouts& timeouts) override { timeouts_ = timeouts; }
+  Result<std::vector<std::string>> list_locked_rows(
+      std::span<const RowCondition> conditions) override;
   Status lock_selected_rows(std::span<const RowCondition> conditions) override;
   Status append_entry(const LogId& log_id, LogEntry entry, std::uint64_t incarnation) override;
   Status append_at_end(const LogId& log_id, std::string bytes) override;
@@ -29,17 +32,18 @@ class LogTransaction : public RowTransaction, public LogTable {
   /// Queues the start of a transaction that has the marker.
   void queue_begin();
   std::int64_t get_marker() const { return marker_; }
-  /// Limits the wait of each later `append_at_end` and `commit_at_end` for a log's next index.
-  void limit_append_wait(std::chrono::milliseconds timeout) {
-    append_timeout_ms_ = timeout.count();
-  }
+  /// Whether `limit_lock_waits` was called.
+  bool has_lock_timeouts() const { return timeouts_.append_timeout.count() != 0; }
 
  private:
   void queue_append_at_end(const LogId& log_id, std::string bytes);
+  /// With a timeout, it sends the queued append at once, so that the caller learns which log is
+  /// blocked.
+  Status finish_append();
 
   std::int64_t marker_;
   /// 0 is no limit.
-  std::int64_t append_timeout_ms_ = 0;
+  LockTimeouts timeouts_;
 };
 
 }  // namespace pullwire::sql

@@ -291,9 +291,11 @@ class StoreClient {
                           .min_watermark = sequence,
                           .entries = {{{{sequence, sequence + 1}}, sequence}}}}});
     }
-    require_true(
-        std::ranges::none_of(get_value(write_receipts(*store_, writes)), &WriteResult::is_fenced),
-        "a write was fenced");
+    require_true(std::ranges::none_of(get_value(write_receipts(*store_, writes)),
+                                      [](const WriteResult& result) {
+                                        return result.is_fenced || result.is_blocked;
+                                      }),
+                 "a write was fenced or blocked");
   }
 
   ReceiptClaim make_claim(std::size_t index) const {

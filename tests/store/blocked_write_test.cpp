@@ -4,6 +4,11 @@
 namespace pullwire {
 namespace {
 
+void send_expired(Connection& connection, std::uint64_t tag) {
+  const SendOptions expired{.tag = tag, .expires_at = std::chrono::system_clock::now() - 1s};
+  require_value(connection.send(make_payload(tag, 100), expired));
+}
+
 /// Each call of `apply` holds its transaction open until the test ends that call.
 class BlockedWriteTest : public ConsumerTest<OptionalDriverBackend> {
  protected:
@@ -41,10 +46,6 @@ class BlockedWriteTest : public ConsumerTest<OptionalDriverBackend> {
   }
   void end_call() { ++ended_call_count_; }
 
-  static void send_expired(Connection& connection, std::uint64_t tag) {
-    const SendOptions expired{.tag = tag, .expires_at = std::chrono::system_clock::now() - 1s};
-    require_value(connection.send(make_payload(tag, 100), expired));
-  }
   /// The call of `apply` stays blocked meanwhile.
   void expect_other_expiry(std::uint64_t tag) {
     send_expired(other_connection_, tag);
@@ -119,6 +120,48 @@ TEST_F(BlockedWriteTest, AWorkerThatAlwaysHasMessagesLetsABlockedWriteRun) {
   }
   EXPECT_TRUE(has_expired);
   EXPECT_EQ(failure_count_, 0);
+}
+
+using OwnTransactionTest = StoreTest<PostgresBackend>;
+
+TEST_F(OwnTransactionTest, ASlowClaimDelaysNoOtherSenderAndIsNoOutage) {
+  store_ = require_value(
+      postgres::open_receipt_store({.connection_string = backend_.server.get_connection_string(),
+                                    .statement_timeout = 3s,
+                                    .takeover_timeout = kTestTimeout}));
+  ReceiverOptions options{.listen = {get_private_address()}, .io_threads = 1};
+  options.receipts = store_;
+  options.transactional = true;
+  Receiver receiver = open_receiver(std::move(options));
+  Sender sender = open_sender();
+  Sender other = open_sender({.credentials = issue_credentials("other.test")});
+  Connection connection = connect_sender(sender, {get_private_address()});
+  Connection other_connection = connect_sender(other, {get_private_address()});
+  wait_for_event(other, EventKind::connected);
+  send_message(connection, 1);
+  Message message = receive_message(receiver);
+  const Receipt receipt = message.make_receipt();
+  ASSERT_TRUE(backend_.begin_transaction());
+  require_value(backend_.claim_receipts({{receipt, receipt.ownership.epoch}}));
+  send_expired(connection, 2);
+  wait_until([&] {
+    return backend_.query_value("SELECT count(*) > 0 FROM pg_locks WHERE NOT granted") == "t";
+  });
+  // The claim outlasts statement_timeout.
+  for (std::uint64_t tag = 1; tag <= 4; ++tag) {
+    send_expired(other_connection, tag);
+    EXPECT_EQ(collect_completions(other, 1).front().outcome(), Outcome::not_delivered);
+    std::this_thread::sleep_for(900ms);
+  }
+  ASSERT_TRUE(backend_.execute_sql("COMMIT"));
+  message.settle_committed(receipt);
+  for (const Completion& completion : collect_completions(sender, 2)) {
+    EXPECT_EQ(completion.outcome(),
+              completion.tag() == 1 ? Outcome::delivered : Outcome::not_delivered);
+  }
+  for (const Event& event : receiver.poll_events()) {
+    EXPECT_NE(event.kind, EventKind::storage_failed);
+  }
 }
 
 }  // namespace

@@ -103,9 +103,12 @@ struct TestConnection {
   Ownership ownership;
 };
 
-/// Returns "fenced", or the verdicts that stand.
+/// Returns "fenced", or the verdicts that stand. Like a receiver, it repeats a blocked write.
 inline Result<std::string> try_write(ReceiptStore& store, const WriteOperation& operation) {
-  const auto results = write_receipts(store, {&operation, 1});
+  auto results = write_receipts(store, {&operation, 1});
+  while (results && results->at(0).is_blocked) {
+    results = write_blocked_receipts(store, {&operation, 1});
+  }
   if (!results) {
     return results.error();
   }

@@ -16,20 +16,39 @@ constexpr Duration kDeferralPollInterval = 5ms;
 /// A deferred write first looks this long for a gap between two transactions, which costs the
 /// worker nothing.
 constexpr Duration kPauseRequestDelay = 100ms;
-constexpr Duration kBlockedRetryInterval = 20ms;
+/// Lets another shard take the wait slot.
+constexpr Duration kSlotRetryInterval = 2 * kDeferralPollInterval;
 
 }  // namespace
 
 ReceiptWriter::~ReceiptWriter() {
-  for (const auto& record : commits_.take_records()) {
-    end_deferral(*record);
-    record->discard_lookups();
+  for (const auto& records : {commits_.take_records(), blocked_commits_.take_records()}) {
+    for (const auto& record : records) {
+      end_deferral(*record);
+      record->discard_lookups();
+    }
   }
+  release_wait_slot();
 }
 
 Instant ReceiptWriter::get_deadline(Instant now) const {
-  return std::min(commits_.get_deadline(now),
-                  deferrals_.empty() ? kNever : now + kDeferralPollInterval);
+  return std::min({commits_.get_deadline(now), blocked_commits_.get_deadline(now),
+                   deferrals_.empty() ? kNever : now + kDeferralPollInterval});
+}
+
+bool ReceiptWriter::acquire_wait_slot(Instant now) {
+  if (!has_wait_slot_ && now >= slot_retry_time_) {
+    ApplicationLocks* locks = queue_.get_application_locks();
+    has_wait_slot_ = locks == nullptr || locks->try_acquire_wait_slot();
+  }
+  return has_wait_slot_;
+}
+
+void ReceiptWriter::release_wait_slot() {
+  ApplicationLocks* locks = queue_.get_application_locks();
+  if (std::exchange(has_wait_slot_, false) && locks != nullptr) {
+    locks->release_wait_slot();
+  }
 }
 
 bool ReceiptWriter::defer_write(Instant now, ConnectionRecord& record, std::size_t record_count) {
@@ -54,7 +73,7 @@ bool ReceiptWriter::defer_write(Instant now, ConnectionRecord& record, std::size
       return true;
     }
   }
-  return was_deferred && now < deferral->second.retry_time;
+  return false;
 }
 
 void ReceiptWriter::end_deferral(const ConnectionRecord& record) {
@@ -86,7 +105,7 @@ void ReceiptWriter::finish_write(Instant now, ConnectionRecord& record, WriteOpe
                                  WriteResult& result) {
   end_deferral(record);
   if (result.is_blocked) {
-    deferrals_[&record] = {now, now + kBlockedRetryInterval, std::move(operation)};
+    deferrals_[&record] = {now, std::move(operation)};
     commits_.add_record(record.shared_from_this());
   } else {
     record.finish_write(now, operation, result);
@@ -94,15 +113,33 @@ void ReceiptWriter::finish_write(Instant now, ConnectionRecord& record, WriteOpe
 }
 
 std::unique_ptr<StoreRequest> ReceiptWriter::take_request(Instant now, std::size_t record_count) {
+  const bool is_blocked_queue_idle = blocked_commits_.empty();
+  if (has_wait_slot_ && is_blocked_queue_idle) {
+    release_wait_slot();
+    slot_retry_time_ = now + kSlotRetryInterval;
+  }
   const auto take_due_write = [&](const auto& record) -> std::optional<WriteOperation> {
     if (defer_write(now, *record, record_count)) {
       commits_.add_record(record);
       return std::nullopt;
     }
-    return take_write(now, *record);
+    const auto deferral = deferrals_.find(record.get());
+    if (deferral == deferrals_.end() || !deferral->second.operation || record->has_ended()) {
+      return take_write(now, *record);
+    }
+    deferral->second.is_in_flight = is_blocked_queue_idle && acquire_wait_slot(now);
+    if (deferral->second.is_in_flight) {
+      blocked_commits_.add_record(record);
+    } else {
+      commits_.add_record(record);
+    }
+    return std::nullopt;
   };
-  return commits_.take_request(now, take_due_write,
-                               std::bind_front(&ReceiptWriter::finish_write, this));
+  const auto take_blocked_write = [&](const auto& record) { return take_write(now, *record); };
+  const auto finish = std::bind_front(&ReceiptWriter::finish_write, this);
+  auto request = commits_.take_request(now, take_due_write, finish);
+  return request ? std::move(request)
+                 : blocked_commits_.take_request(now, take_blocked_write, finish);
 }
 
 }  // namespace pullwire

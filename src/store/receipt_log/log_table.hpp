@@ -1,6 +1,8 @@
 // What the receipt log needs from a database. docs/contributors/receipt-log.md has its rules.
 #pragma once
 
+#include <chrono>
+
 #include "pullwire/receipts.hpp"
 
 namespace pullwire {
@@ -37,14 +39,28 @@ struct RowCondition {
   std::string token;
 };
 
+/// How long a transaction waits for the locks of others.
+struct LockTimeouts {
+  /// In `LogTable::lock_selected_rows`.
+  std::chrono::milliseconds row_timeout{};
+  /// In `LogTable::append_at_end` and `LogTable::commit_at_end`.
+  std::chrono::milliseconds append_timeout{};
+};
+
 /// The entries of all logs, in one ReceiptTransaction. An append waits for an open transaction that
-/// has inserted or deleted its index. In a TransactionKind::write, an append at the end that would
-/// wait long fails with `would_block` instead, which ends the transaction. A method may leave any
-/// other error to a later read or the commit.
+/// has inserted or deleted its index. A method may leave its error to a later read or the commit.
 class PULLWIRE_API LogTable {
  public:
   virtual ~LogTable() = default;
 
+  /// A wait that reaches its timeout rolls the transaction back, and fails with `would_block`. An
+  /// append returns that error itself. A store whose transactions never overlap has nothing to do.
+  virtual void limit_lock_waits(const LockTimeouts& /*timeouts*/) {}
+  /// Follows such a failure. Returns the keys of the selected rows that others have locked.
+  virtual Result<std::vector<std::string>> list_locked_rows(
+      std::span<const RowCondition> /*conditions*/) {
+    return std::vector<std::string>();
+  }
   /// Like `ReceiptTransaction::lock_rows`, but need not lock a row that no condition selects. The
   /// database evaluates `conditions` in the same statement.
   virtual Status lock_selected_rows(std::span<const RowCondition> conditions) = 0;

@@ -59,8 +59,14 @@ class ApplicationLocks {
     }
   }
 
+  /// Only the holder of this slot lets blocked writes wait in the database, so that they occupy at
+  /// most one connection of the store.
+  bool try_acquire_wait_slot() { return !is_wait_slot_taken_.exchange(true); }
+  void release_wait_slot() { is_wait_slot_taken_ = false; }
+
  private:
   std::atomic<bool> is_used_ = false;
+  std::atomic<bool> is_wait_slot_taken_ = false;
   mutable std::mutex mutex_;
   std::condition_variable pause_ended_;
   /// By owner.

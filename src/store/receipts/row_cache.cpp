@@ -45,13 +45,7 @@ Status RowCache::load_rows() {
                                        : status;
 }
 
-Status RowCache::lock_rows(std::span<const std::string> keys) {
-  if (resolves_checkouts_) {
-    held_keys_.insert(keys.begin(), keys.end());
-  }
-  if (keys.empty() || required_ownerships_.empty()) {
-    return keys.empty() ? Status() : transaction_.lock_rows(keys);
-  }
+std::vector<RowCondition> RowCache::make_conditions(const auto& keys) const {
   std::vector<RowCondition> conditions;
   for (const std::string& key : keys) {
     const auto required = required_ownerships_.find(key);
@@ -65,7 +59,28 @@ Status RowCache::lock_rows(std::span<const std::string> keys) {
       conditions.push_back({key, {token.begin(), token.end()}});
     }
   }
-  return transaction_.get_log_table()->lock_selected_rows(conditions);
+  return conditions;
+}
+
+Status RowCache::lock_rows(std::span<const std::string> keys) {
+  if (resolves_checkouts_) {
+    held_keys_.insert(keys.begin(), keys.end());
+  }
+  if (keys.empty() || required_ownerships_.empty()) {
+    return keys.empty() ? Status() : transaction_.lock_rows(keys);
+  }
+  return transaction_.get_log_table()->lock_selected_rows(make_conditions(keys));
+}
+
+Result<std::set<std::string>> RowCache::find_blocked_keys() {
+  if (!blocked_keys_.empty() || held_keys_.empty()) {
+    return blocked_keys_;
+  }
+  const auto keys = transaction_.get_log_table()->list_locked_rows(make_conditions(held_keys_));
+  if (!keys) {
+    return keys.error();
+  }
+  return keys->empty() ? held_keys_ : std::set(keys->begin(), keys->end());
 }
 
 void RowCache::require_ownership(const std::string& key, const Ownership& ownership) {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "store/receipt_log/log_table.hpp"
 #include "store/receipts/receipt_rows.hpp"
 
 namespace pullwire {
@@ -79,7 +80,9 @@ class RowCache {
   bool is_locked(const std::string& key) const;
   /// Records that the recall of connection row `key` has failed with `would_block`.
   void mark_blocked(std::string key) { blocked_keys_.insert(std::move(key)); }
-  const std::set<std::string>& get_blocked_keys() const { return blocked_keys_; }
+  /// Call it once `load_rows` has failed with `would_block`. Returns the keys of the rows at fault,
+  /// and of all that it has tried to lock if that is no longer known.
+  Result<std::set<std::string>> find_blocked_keys();
   /// Returns the keys of the cached stream rows whose checkouts a lock of this cache ends.
   std::vector<std::string> list_recallable_streams() const;
   /// The transaction holds the next index of this log, which therefore needs no recall.
@@ -87,6 +90,8 @@ class RowCache {
   const std::optional<UniqueId>& get_own_log() const { return own_log_id_; }
 
  private:
+  std::vector<RowCondition> make_conditions(const auto& keys) const;
+
   ReceiptTransaction& transaction_;
   const bool resolves_checkouts_;
   std::optional<UniqueId> own_log_id_;

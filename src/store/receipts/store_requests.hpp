@@ -120,8 +120,8 @@ struct WriteOperation {
 
 struct WriteResult {
   bool is_fenced = false;
-  /// The write has changed nothing, because an open transaction of a consumer's worker has its
-  /// connection. Repeat it later.
+  /// The write has changed nothing, because another transaction has its connection. Repeat it with
+  /// `write_blocked_receipts`.
   bool is_blocked = false;
   /// For each of `streams`, the verdicts that stand for its entries and lookups.
   std::vector<std::vector<OutcomeRun>> outcomes;
@@ -170,6 +170,9 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
     ReceiptStore& store, std::span<const AttachOperation> operations);
 Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
                                                 std::span<const WriteOperation> operations);
+/// Like `write_receipts`, but waits longer for the lock of a connection's row.
+Result<std::vector<WriteResult>> write_blocked_receipts(ReceiptStore& store,
+                                                        std::span<const WriteOperation> operations);
 Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
                                                   std::span<const CheckOperation> operations);
 /// A key may occur more than once. Each result is the row after its operation, or nothing if the

@@ -15,6 +15,12 @@
 namespace pullwire {
 namespace {
 
+/// No write waits longer for a worker's transaction, which lasts as long as its `apply`.
+constexpr std::chrono::milliseconds kRecallTimeout{50};
+constexpr std::chrono::milliseconds kShortRowTimeout{100};
+/// Leaves the store the time to end a stalled holder, and is far below `kStorageStallTime`.
+constexpr std::chrono::milliseconds kLongRowTimeout{1000};
+
 /// Returns the connection's row if its last attach gave it `ownership` in this incarnation.
 ConnectionRow* find_owned_row(CachedRow& cached, const Ownership& ownership,
                               std::uint64_t incarnation) {
@@ -220,11 +226,15 @@ Status store_claimed_reply(RowCache& cache, const Receipt& receipt, CachedRow& s
 /// After the error `would_block`, `blocked_keys` has the row keys of the connections at fault.
 Result<std::vector<WriteResult>> try_writes(ReceiptStore& store,
                                             std::span<const WriteOperation> operations,
+                                            std::chrono::milliseconds row_timeout,
                                             std::set<std::string>& blocked_keys) {
   std::vector<WriteResult> results;
   const Status status = run_transaction(
       store, TransactionKind::write,
       [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+        if (LogTable* table = transaction.get_log_table()) {
+          table->limit_lock_waits({row_timeout, kRecallTimeout});
+        }
         std::vector<CachedRow*> rows;
         for (const WriteOperation& operation : operations) {
           std::string key = make_row_key(RowKind::connection, operation.key);
@@ -235,7 +245,13 @@ Result<std::vector<WriteResult>> try_writes(ReceiptStore& store,
           }
         }
         if (Status loaded = load_written_rows(cache, operations, rows); !loaded) {
-          blocked_keys = cache.get_blocked_keys();
+          if (loaded.error().code == ErrorCode::would_block) {
+            auto keys = cache.find_blocked_keys();
+            if (!keys) {
+              return keys.error();
+            }
+            blocked_keys = std::move(*keys);
+          }
           return loaded;
         }
         std::span remaining_rows(rows);
@@ -249,11 +265,13 @@ Result<std::vector<WriteResult>> try_writes(ReceiptStore& store,
   return status ? Result(std::move(results)) : status.error();
 }
 
-/// If a recall is blocked, it repeats the transaction without the connections of that log.
+/// After a lock timeout, it repeats the transaction without the blocked connections.
 Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
-                                                      std::span<const WriteOperation> operations) {
+                                                      std::span<const WriteOperation> operations,
+                                                      std::chrono::milliseconds row_timeout) {
   std::set<std::string> blocked_keys;
-  Result<std::vector<WriteResult>> written = try_writes(store, operations, blocked_keys);
+  Result<std::vector<WriteResult>> written =
+      try_writes(store, operations, row_timeout, blocked_keys);
   if (blocked_keys.empty()) {
     return written;
   }
@@ -272,7 +290,7 @@ Result<std::vector<WriteResult>> write_in_transaction(ReceiptStore& store,
       remaining.push_back(operations[index]);
     }
     blocked_keys.clear();
-    written = try_writes(store, remaining, blocked_keys);
+    written = try_writes(store, remaining, kShortRowTimeout, blocked_keys);
   }
   for (std::size_t index = 0; written && index < remaining_indexes.size(); ++index) {
     results[remaining_indexes[index]] = std::move((*written)[index]);
@@ -322,18 +340,23 @@ void add_claim(StreamRow& row, const Receipt& receipt) {
   add_verdicts(row, convert_to_write(receipt));
 }
 
+Result<std::vector<WriteResult>> write_blocked_receipts(
+    ReceiptStore& store, std::span<const WriteOperation> operations) {
+  return write_in_transaction(store, operations, kLongRowTimeout);
+}
+
 Result<std::vector<WriteResult>> write_receipts(ReceiptStore& store,
                                                 std::span<const WriteOperation> operations) {
   MemoryReceiptStore* memory_store = store.get_memory_store();
   if (memory_store == nullptr) {
-    return write_in_transaction(store, operations);
+    return write_in_transaction(store, operations, kShortRowTimeout);
   }
   std::vector<WriteResult> results;
   results.reserve(operations.size());
   for (const WriteOperation& operation : operations) {
     if (std::optional<WriteResult> result = write_in_place(*memory_store, operation)) {
       results.push_back(std::move(*result));
-    } else if (auto written = write_in_transaction(store, {&operation, 1})) {
+    } else if (auto written = write_in_transaction(store, {&operation, 1}, kShortRowTimeout)) {
       results.push_back(std::move(written->front()));
     } else {
       return written;
