@@ -7,7 +7,8 @@ and so did a `tar` backup of a running gateway. After a change to lanes, the los
 
 **Cause.** A commit restated only the connections that it changed, and a segment described only its own. What survived could therefore raise the last tag without saying what had been stored before it.
 
-**Fix.** Each unit that survives damage by itself describes every connection. A commit restates the streams, withdrawals and position of each connection with unfinished messages.
+**Fix.** Each unit that survives damage by itself describes every connection. A commit restates the streams, withdrawals and position of each connection with unfinished messages,
+and its whole summary if it has had no message since the opening, as a former connection never has.
 A segment ends with a snapshot of all connections, including their attach states, which have the group records. Recovery applies the latest snapshot as a commit that follows a gap.
 
 | Option | Why not |
