@@ -28,7 +28,8 @@ type ApplyFunc func(ctx context.Context, tx *sql.Tx, messages []*BatchMessage) e
 type ConsumerOptions struct {
 	// Receiver needs Credentials and Listen. The receipts are in the database.
 	Receiver ReceiverOptions
-	// Schema runs once, in one transaction. It has statements such as CREATE TABLE IF NOT EXISTS.
+	// Schema runs at every start, in one transaction. Its statements must be repeatable, such as
+	// CREATE TABLE IF NOT EXISTS.
 	Schema []string
 	// Apply is required.
 	Apply ApplyFunc

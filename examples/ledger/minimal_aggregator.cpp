@@ -1,4 +1,5 @@
-// A complete aggregator that stores each message in PostgreSQL exactly once.
+// A complete aggregator that stores each message in PostgreSQL exactly once. A batch that a
+// gateway submits again is a new message, and gets a second row; aggregator.cpp prevents that.
 #include <err.h>
 #include <unistd.h>
 

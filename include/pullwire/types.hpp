@@ -151,10 +151,11 @@ struct StreamRange {
   SequenceRange sequences;
 };
 
-/// The tags most recently settled in one stream.
+/// The tags most recently settled in one stream: consumed or rejected, which it does not say.
 struct SettledTags {
   StreamId stream_id;
-  /// The tag of the last message that was settled together with all earlier ones.
+  /// The tag of the last message that was settled together with all earlier ones. After a
+  /// resubmission it is lower than earlier tags, so do not number new messages from it.
   std::optional<std::uint64_t> through_tag;
   /// Tags of messages settled after the first unsettled one, in send order.
   std::vector<std::uint64_t> later_tags;

@@ -1,3 +1,5 @@
 if(PULLWIRE_BUILD_TOOLS AND PULLWIRE_BUILD_EXAMPLES)
+  add_executable(migration_samples migration_samples.cpp)
+  target_link_libraries(migration_samples PRIVATE pullwire::pullwire)
   add_python_tests()
 endif()

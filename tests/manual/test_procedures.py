@@ -2,7 +2,6 @@
 
 import re
 import shutil
-import signal
 
 import postgres_server
 from command_case import BIN_DIRECTORY, SOURCE_DIRECTORY, Process, parse_records, wait_until
@@ -55,12 +54,12 @@ class ProcedureTest(ManualCase):
 
     def finish_and_check(self, gateway: Process) -> None:
         """Ends a gateway that has no last batch, drains its outbox and checks the ledger."""
-        list_gateways, check = read_code_blocks(GUIDE, "Check the result")[0].splitlines()
+        list_gateways = read_code_blocks(GUIDE, "Check the result")[0].splitlines()[0]
         self.wait_for_more_batches()
         wait_until(lambda: "gw1.example" in self.run_block(list_gateways))
         gateway.kill()
         self.send_batches(1)
-        self.run_block(check.replace("3000", str(list_batch_numbers()[-1])))
+        self.check_ledger(list_batch_numbers()[-1])
 
     def test_guide_survives_kills(self) -> None:
         _, list_members = read_code_blocks(GUIDE, "Start the members")
@@ -83,7 +82,38 @@ class ProcedureTest(ManualCase):
         self.finish_and_check(gateway)
 
     def test_restored_database_waits_for_the_acknowledgement(self) -> None:
-        restore, promote, acknowledge, check = read_code_blocks(BACKUP, "Restoring the database")
+        self.lose_batches_in_restore()
+        gateway = self.start_gateway(200)
+        gateway.wait_for_error("receipts_lost")
+        self.assertEqual(list_batch_numbers(), list(range(1, 51)))
+        self.acknowledge_losses_until_exit(gateway)
+        self.assertEqual(list_batch_numbers(), [*range(1, 51), *range(151, 201)])
+        check = read_code_blocks(BACKUP, "Restoring the database")[2]
+        wait_until(lambda: "gw1.example" in self.run_block(check))
+
+    def test_gateway_without_its_outbox_resends_what_a_restore_has_lost(self) -> None:
+        self.lose_batches_in_restore()
+        gateway = self.start_gateway(200)
+        gateway.wait_for_error("receipts_lost")
+        gateway.kill()
+        self.run_block(read_code_blocks(BACKUP, "Resending what the database has lost")[0])
+        self.acknowledge_losses_until_exit(self.start_gateway(200))
+        self.check_ledger(200)
+
+    def test_lost_outbox_repeats_no_batch(self) -> None:
+        self.send_batches(100)
+        shutil.rmtree(self.directory / "outbox")
+        self.send_batches(100)
+        self.send_batches(120)
+        self.check_ledger(120)
+
+    def check_ledger(self, batch_count: int) -> None:
+        check = read_code_blocks(GUIDE, "Check the result")[0].splitlines()[1]
+        self.run_block(check.replace("3000", str(batch_count)))
+
+    def lose_batches_in_restore(self) -> None:
+        """Loses batches 51 to 150."""
+        restore, promote, _ = read_code_blocks(BACKUP, "Restoring the database")
         self.send_batches(50)
         self.run_block(read_code_blocks(BACKUP, "Backing up the database")[0])
         self.send_batches(150)
@@ -92,9 +122,9 @@ class ProcedureTest(ManualCase):
         self.run_block(restore)
         self.run_block(promote)
         self.start_members(*MEMBER_NAMES)
-        gateway = self.start_gateway(200)
-        gateway.wait_for_error("receipts_lost")
-        self.assertEqual(list_batch_numbers(), list(range(1, 51)))
+
+    def acknowledge_losses_until_exit(self, gateway: Process) -> None:
+        (acknowledge,) = read_code_blocks(BACKUP, "Acknowledging a loss")
 
         def acknowledge_until_gateway_ends() -> bool:
             for member in self.members.values():
@@ -103,25 +133,21 @@ class ProcedureTest(ManualCase):
 
         wait_until(acknowledge_until_gateway_ends)
         self.assertEqual(gateway.wait_for_exit(), 0, gateway.read_errors())
-        self.assertEqual(list_batch_numbers(), [*range(1, 51), *range(151, 201)])
-        wait_until(lambda: "gw1.example" in self.run_block(check))
 
     def test_restored_outbox_repeats_nothing(self) -> None:
-        for member in self.members.values():
-            member.child.send_signal(signal.SIGSTOP)
+        postgres_server.query_rows("ALTER TABLE ledger ADD CONSTRAINT refuse_all CHECK (false)")
         gateway = self.start_gateway(20)
         export = "pullwire inspect outbox --export --json"
         wait_until(lambda: self.count_pending_messages(export) == 20)
         gateway.kill()
         self.run_block(read_code_blocks(BACKUP, "Backing up an outbox")[0])
-        for member in self.members.values():
-            member.child.send_signal(signal.SIGCONT)
+        postgres_server.query_rows("ALTER TABLE ledger DROP CONSTRAINT refuse_all")
         self.send_batches(40)
         self.run_block(read_code_blocks(BACKUP, "Restoring an outbox")[0])
-        gateway = self.start_gateway(1)
+        gateway = self.start_gateway(60)
         self.assertEqual(gateway.wait_for_exit(), 0, gateway.read_errors())
         self.assertIn("outbox_behind", gateway.read_errors())
-        self.assertEqual(list_batch_numbers(), list(range(1, 41)))
+        self.assertEqual(list_batch_numbers(), list(range(1, 61)))
 
     def count_pending_messages(self, export: str) -> int:
         process = self.start_block(export)

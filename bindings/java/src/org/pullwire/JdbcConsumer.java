@@ -49,7 +49,10 @@ public final class JdbcConsumer extends ReceivingEndpoint {
       this.applier = Objects.requireNonNull(applier, "applier");
     }
 
-    /** Adds statements that run once, in one transaction, such as CREATE TABLE IF NOT EXISTS. */
+    /**
+     * Adds statements that run at every start, in one transaction. They must be repeatable, such as
+     * CREATE TABLE IF NOT EXISTS.
+     */
     public Builder schema(String... statements) {
       consumerOptions.appendAll("schema", statements);
       return this;
