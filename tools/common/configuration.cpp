@@ -15,6 +15,10 @@ constexpr auto kTopLevelKeys = std::to_array<std::string_view>(
     {"credentials", "certificate", "private_key", "passphrase_file", "authority", "revocation_list",
      "max_message_size", "key_log", "udp_only", "metrics"});
 
+/// These belong to one certificate, so `credentials` overrides them together.
+constexpr auto kIdentityKeys =
+    std::to_array<std::string_view>({"certificate", "private_key", "authority"});
+
 class Configuration {
  public:
   explicit Configuration(ConfigurationFile& file) : path_(file.path) {
@@ -67,7 +71,13 @@ class Configuration {
 
   void apply_keys(const toml::table& table, const std::string& prefix, OptionSet& options,
                   Command* group_owner, bool is_strict) const {
+    const Option* credentials = options.find_option("credentials");
+    const bool is_identity_overridden =
+        credentials != nullptr && credentials->is_set && table.contains("certificate");
     for (const auto& [key, node] : table) {
+      if (is_identity_overridden && std::ranges::count(kIdentityKeys, key.str()) != 0) {
+        continue;
+      }
       const std::string full_key = prefix + std::string(key.str());
       Option* option = options.find_option(key.str());
       if (option != nullptr) {
