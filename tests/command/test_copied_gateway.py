@@ -3,7 +3,7 @@
 import os
 
 from command_case import wait_until
-from transfer_case import MIB, TransferCase
+from transfer_case import MIB, TransferCase, list_outcomes
 
 
 class CopiedGatewayTest(TransferCase):
@@ -55,6 +55,38 @@ class CopiedGatewayTest(TransferCase):
         self.start_script("cat >> content", "--directory=inbox")
         self.send_files("--raw", "--outbox=out", "spool")
         self.assertEqual(self.read_lines("content"), ["x"])
+
+    def test_archive_with_whole_seconds_sends_a_raw_file_once(self) -> None:
+        for name in "ab":
+            os.utime(self.write_file(f"spool/{name}", b"x"), ns=(0, 1_700_000_000_123_456_789))
+        self.fill_outbox(2, "--raw", "spool")
+        # The outbox has the content and the time of "c", but under another name.
+        script = "tar --format=ustar -cf old.tar spool; rm -r spool; tar -xf old.tar"
+        self.run_program("sh", "-ec", f"{script}; mv spool/b spool/c")
+        self.start_script("echo $PULLWIRE_TAG >> tags", "--directory=inbox")
+        records = self.send_files("--raw", "--outbox=out", "spool")
+        self.assertEqual([path for path, _ in list_outcomes(records)], ["spool/a", "", "spool/c"])
+        self.assertEqual(len(self.read_lines("tags")), 3)
+
+    def import_copy_of_release_0_2_0(self, script: str, is_drained: bool = False) -> list[str]:
+        # That release has stored spool/a and spool/b with --raw --remove, without a receiver.
+        self.extract_fixture("raw-spool-639a5f2.tar.gz")
+        self.run_program("sh", "-ec", script)
+        self.start_script("cat >> content", "--directory=inbox")
+        if is_drained:
+            self.send_files("--outbox=out")
+        self.send_files("--raw", "--remove", "--outbox=out", "spool")
+        return self.read_lines("content")
+
+    def test_copy_of_release_0_2_0_sends_a_raw_file_once(self) -> None:
+        self.assertEqual(self.import_copy_of_release_0_2_0(""), ["a", "b"])
+
+    def test_drained_copy_of_release_0_2_0_sends_a_raw_file_once(self) -> None:
+        self.assertEqual(self.import_copy_of_release_0_2_0("", is_drained=True), ["a", "b"])
+
+    def test_new_file_with_the_content_of_a_message_of_release_0_2_0_is_sent(self) -> None:
+        script = "rm spool/b; echo b > spool/c"
+        self.assertEqual(self.import_copy_of_release_0_2_0(script), ["a", "b", "b"])
 
     def test_copied_gateway_gives_a_name_of_two_directories_two_ids(self) -> None:
         for count, name in enumerate(("north", "south"), 1):

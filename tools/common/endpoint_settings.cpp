@@ -100,11 +100,12 @@ void SenderSettings::add_options(OptionSet& options) {
 }
 
 Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
-                                   const Output& output) const {
+                                   const Output& output, std::uint64_t foreign_usage) const {
   Outbox storage = outbox.empty() ? Outbox::in_memory() : Outbox::in_directory(outbox);
   // Files wait where they are, so the outbox needs little more than what is being sent.
-  storage.max_size = 4 * std::max({connection.send_buffer, ConnectOptions().send_buffer,
-                                   endpoint.max_message_size});
+  storage.max_size =
+      foreign_usage + 4 * std::max({connection.send_buffer, ConnectOptions().send_buffer,
+                                    endpoint.max_message_size});
   return get_value(Sender::open({.credentials = credentials,
                                  .uplinks = uplinks,
                                  .outbox = std::move(storage),

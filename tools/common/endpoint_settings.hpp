@@ -43,9 +43,10 @@ class EndpointSettings {
 
 struct SenderSettings {
   void add_options(OptionSet& options);
-  /// Uses an outbox in memory unless `outbox` is set.
+  /// Uses an outbox in memory unless `outbox` is set. `foreign_usage` is the size of the stored
+  /// messages that this sender will not send.
   Sender open_sender(const EndpointSettings& endpoint, const Credentials& credentials,
-                     const Output& output) const;
+                     const Output& output, std::uint64_t foreign_usage = 0) const;
   /// Throws UsageError without `--to`.
   ConnectOptions make_connect_options(const EndpointSettings& endpoint) const;
 

@@ -126,7 +126,7 @@ bool FileReader::hash_next_block() {
   if (block_size < remaining_size && !(is_raw_ && hashed_size_ >= capacity_)) {
     return false;
   }
-  expected_digest_ = first_read_.finish_digest();
+  expected_digest_ = state_.digest = first_read_.finish_digest();
   part_.transfer_id = make_transfer_id(part_.name, state_.version, *expected_digest_);
   return true;
 }

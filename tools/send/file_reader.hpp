@@ -41,7 +41,7 @@ class FileReader {
   const UniqueId& get_transfer_id() const { return part_.transfer_id; }
   /// The tag of the first of several parts.
   PartTag get_first_tag() const { return PartTag::from_part({.transfer_id = part_.transfer_id}); }
-  /// Its digest is set once the last part has been read.
+  /// Its digest is set once the last part has been read, or the first part of a regular file.
   const SourceState& get_state() const { return state_; }
 
  private:

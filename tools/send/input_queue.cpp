@@ -82,6 +82,11 @@ std::vector<InputFile> list_input_files(const std::filesystem::path& path,
   return files;
 }
 
+bool is_in_directories(const InputFile& input,
+                       const std::vector<std::filesystem::path>& directories) {
+  return std::ranges::count(directories, input.is_listed ? input.root : input.path) != 0;
+}
+
 void InputQueue::scan_directories(const std::vector<std::filesystem::path>& directories) {
   const Instant now = read_clock();
   std::set<std::filesystem::path> found_paths;
@@ -101,6 +106,9 @@ void InputQueue::scan_directories(const std::vector<std::filesystem::path>& dire
         input.may_be_taken = version == file.version && file.input.may_be_taken;
         input.needs_repeat_header = input.may_be_taken && file.input.needs_repeat_header;
         input.delivered_state = file.input.delivered_state;
+        if (input.delivered_state || input.may_be_taken) {
+          input.record_id = file.input.record_id;
+        }
         file = {input, version};
         waiting_files_.push_back(std::move(input));
       }
@@ -119,6 +127,16 @@ void InputQueue::defer_file(const InputFile& input, Duration delay) {
     entry->second.input = input;
     entry->second.retry_time = make_deadline(delay);
   }
+}
+
+void InputQueue::retain_directories(const std::vector<std::filesystem::path>& directories) {
+  std::erase_if(waiting_files_, [&](const InputFile& input) {
+    const bool is_retained = is_in_directories(input, directories);
+    if (!is_retained) {
+      forget_file(input);
+    }
+    return !is_retained;
+  });
 }
 
 bool InputQueue::will_retry(const InputFile& input) const {

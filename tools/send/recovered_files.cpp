@@ -4,6 +4,7 @@
 #include "files/reserved_headers.hpp"
 #include "store/outbox/directory_outbox.hpp"
 #include "store/outbox/outbox_reader.hpp"
+#include "wire/headers.hpp"
 
 namespace pullwire::tool {
 namespace {
@@ -36,8 +37,17 @@ RecoveredMessage describe_message(const OutboxEntry& entry) {
     result.content = {result.header->offset + result.data_size, result.header->digest,
                       list_user_headers(entry.headers),
                       std::ranges::count(entry.headers, kKeepExistingHeader, &Header::name) > 0};
+  }
+  if (result.content) {
+    result.content->is_repeat = std::ranges::count(entry.headers, kRepeatHeader, &Header::name) > 0;
     if (const auto source = parse_source_header(entry.headers)) {
       result.content->modification_time = source->modification_time;
+      result.content->has_legacy_tag = !source->legacy_id;
+    } else if (!result.header) {
+      // Later releases omit the source header only if it does not fit.
+      std::vector<Header> headers = entry.headers;
+      headers.push_back(make_source_header({.legacy_id = UniqueId()}));
+      result.content->has_legacy_tag = static_cast<bool>(validate_headers(headers));
     }
   }
   if (!result.tag && result.header) {
@@ -91,6 +101,30 @@ void add_message(std::vector<RecoveredFile>& files, const RecoveredMessage& mess
 }
 
 }  // namespace
+
+SourceKey RecoveredFile::make_source_key() const {
+  SourceKey key{.tag_identity = tag.value().get_identity()};
+  if (content && (content->modification_time || content->has_legacy_tag)) {
+    key.content_hash = hash_content(content->size, content->digest);
+    key.modification_time = content->modification_time;
+    key.has_legacy_tag = content->has_legacy_tag;
+  }
+  return key;
+}
+
+std::uint64_t measure_foreign_usage(const std::filesystem::path& outbox,
+                                    const std::string& receiver_name) {
+  if (outbox.empty()) {
+    return 0;
+  }
+  // Sender::open reports an error.
+  const auto inspection = inspect_outbox(get_posix_file_system(), outbox);
+  std::uint64_t usage = 0;
+  for (const auto& [name, charge] : inspection ? inspection->recovered.usage : OutboxUsage()) {
+    usage += name == receiver_name ? 0 : charge;
+  }
+  return usage;
+}
 
 RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,
                                     const std::string& receiver_name) {

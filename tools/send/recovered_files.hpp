@@ -2,6 +2,7 @@
 #pragma once
 
 #include "send/file_reader.hpp"
+#include "send/source_key.hpp"
 
 namespace pullwire::tool {
 
@@ -21,7 +22,16 @@ struct RecoveredFile {
     bool keeps_existing = false;
     /// That of its source, if the message states it.
     std::optional<std::int64_t> modification_time;
+    /// Whether its tag is known to come from `make_legacy_transfer_id`.
+    bool has_legacy_tag = false;
+    /// Whether it has kRepeatHeader.
+    bool is_repeat = false;
   };
+
+  /// Whether its last part gets a completion.
+  bool has_last_part() const { return !parts.empty() && parts.back().is_last; }
+  /// Requires `has_last_part` and `has_stable_identity`.
+  SourceKey make_source_key() const;
 
   /// Both are known only if a pending message has a file header.
   std::string name;
@@ -50,6 +60,11 @@ struct RecoveredFiles {
   /// The messages without an acknowledged outcome, for each other receiver name that has any.
   std::map<std::string, std::size_t> foreign_message_counts;
 };
+
+/// Returns what the messages for other names than `receiver_name` count against the outbox's size,
+/// or 0 if there is no readable outbox.
+std::uint64_t measure_foreign_usage(const std::filesystem::path& outbox,
+                                    const std::string& receiver_name);
 
 /// The outbox must be open, and have no connection yet.
 RecoveredFiles read_recovered_files(const std::filesystem::path& outbox,

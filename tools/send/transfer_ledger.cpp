@@ -46,6 +46,9 @@ void Transfer::set_failure(std::string_view new_outcome, std::string_view new_re
 void TransferLedger::add_part(const std::shared_ptr<Transfer>& transfer, const MessageId& id,
                               std::uint64_t data_size, bool is_last) {
   parts_[id.sequence] = {transfer, id, data_size, is_last};
+  if (is_last) {
+    transfer->last_part_id = id;
+  }
   ++transfer->pending_count;
   transfer->size += data_size;
 }

@@ -3,8 +3,10 @@
 
 #include <map>
 
+#include "send/option_records.hpp"
 #include "send/removal_space.hpp"
 #include "send/send_settings.hpp"
+#include "send/source_records.hpp"
 #include "send/transfer_ledger.hpp"
 
 namespace pullwire::tool {
@@ -19,7 +21,18 @@ class TransferResults {
   void expect_file(const std::shared_ptr<const Transfer>& transfer) {
     incomplete_identities_.emplace(transfer->identity.value(), transfer);
   }
+  /// Reads the SourceRecords. Call it once the outbox is open, if that is a directory.
+  void open_records() { records_.emplace(settings_.sender.outbox); }
+  /// Adds the `pending` record of `transfer`, which has a last part and no input.
+  void expect_source(const Transfer& transfer, const SourceKey& key,
+                     const std::optional<UniqueId>& options_hash);
+  /// Returns the record that an earlier attempt has left for `input`, which has `state`, or null.
+  const SourceRecord* claim_record(const InputFile& input, const SourceState& state);
+  /// Call it when each input has had an attempt. Only the first call has an effect.
+  void erase_old_records();
   void finish_transfer(Transfer& transfer);
+  /// Takes the `ranges` of EventKind::receipts_lost.
+  void handle_lost_receipts(const std::vector<StreamRange>& ranges);
   /// For a file that is not sent yet because it is open for writing, with --watch.
   void wait_for_writer(InputFile input);
   /// Deletes a file that has `input.delivered_state`, queues its probe, or reports why it stays.
@@ -32,8 +45,11 @@ class TransferResults {
   std::shared_ptr<Transfer> start_probe();
   /// Queues the removals that lacked disk space again, if another one has succeeded since.
   void retry_blocked_removals();
-  /// Makes the removals so far durable, with one sync per directory.
-  void sync_removals();
+  /// Makes the removals so far durable, with one sync per directory, and then the records of the
+  /// sources that stay. Returns whether the outbox may forget the outcomes so far.
+  bool sync_results();
+  /// Counts each delivered file whose receipt is lost as a failure, and names it.
+  void report_lost_files();
   /// Reports each input that is still waiting as `not_sent`, or as not removed.
   void report_waiting_files(std::string_view reason);
   /// From now on, no file is queued again.
@@ -43,8 +59,19 @@ class TransferResults {
   std::size_t get_failed_count() const { return failed_count_ + incomplete_identities_.size(); }
   /// Delivered files that --remove had to leave.
   std::size_t get_unremoved_count() const { return unremoved_count_; }
+  /// With --watch, which keeps no list of delivered files, any lost receipt counts.
+  bool may_have_lost_files() const { return settings_.is_watching && !lost_ranges_.empty(); }
 
  private:
+  struct DeliveredFile {
+    MessageId last_part_id;
+    std::string label;
+    bool is_lost = false;
+  };
+
+  /// Updates the records with the outcome of `transfer`.
+  void record_outcome(Transfer& transfer);
+  void sync_removals();
   /// Erases the entries of `incomplete_identities_` that `transfer` decides: its own, and if it is
   /// delivered, those of other attempts that are not known to have other headers.
   void erase_expected_files(const Transfer& transfer);
@@ -69,8 +96,15 @@ class TransferResults {
   std::vector<std::pair<InputFile, std::string>> blocked_removals_;
   SpaceReserve space_reserve_;
   bool has_freed_space_ = false;
-  /// One removed file of each directory that has not been synced.
-  std::map<std::filesystem::path, InputFile> unsynced_removals_;
+  /// The removed files of each directory that has not been synced.
+  std::map<std::filesystem::path, std::vector<InputFile>> unsynced_removals_;
+  std::optional<SourceRecords> records_;
+  UniqueId options_hash_ = hash_options(settings_.is_raw, settings_.headers);
+  bool has_erased_old_records_ = false;
+  bool has_record_error_ = false;
+  /// Empty with --watch.
+  std::vector<DeliveredFile> delivered_files_;
+  std::vector<StreamRange> lost_ranges_;
   /// Files that the outbox held a part of, and that this run has not delivered.
   std::multimap<std::uint64_t, std::shared_ptr<const Transfer>> incomplete_identities_;
 };
