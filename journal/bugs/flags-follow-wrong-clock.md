@@ -17,3 +17,7 @@ The first row is a race that `test_delayed_repeat_from_a_clock_that_is_ahead_is_
 
 **Cost and limits.** A file is flagged if its run has disconnected before `receive` reads that run's first message. A copy is trusted with its modification time, so it can lack the flag if its
 original was dated in the future, the history was lost before that date, and the copy was made at most 2 s before it or later.
+
+That limit cannot be removed. Take a file dated T that is delivered before T, a history that is then lost, and a `cp -p` after T. Take instead a new file that is written at T, and the same `cp -p`.
+The sender has the same inode in both cases, and the receiver the same empty history, so both files get the flag or neither does. Flagging both would flag every file of a producer that copies
+into its spool, for 90 days after each start of `receive`.
