@@ -79,7 +79,16 @@ TEST_F(BlockedWriteTest, ConsecutiveSlowAppliesDelayNoOtherSendersExpiry) {
   }
 }
 
-TEST_F(BlockedWriteTest, AWriteThatRacesWithASlowApplyDelaysNoOtherSendersExpiry) {
+/// The parameter is the style of the driver, or none for libpq.
+class RacingWriteTest : public BlockedWriteTest,
+                        public ::testing::WithParamInterface<std::optional<DriverStyle>> {};
+
+INSTANTIATE_TEST_SUITE_P(Drivers, RacingWriteTest,
+                         ::testing::Values(std::nullopt, DriverStyle::database_sql,
+                                           DriverStyle::jdbc));
+
+TEST_P(RacingWriteTest, ASlowApplyDelaysNoOtherSendersExpiry) {
+  backend_.driver_style = GetParam();
   open_slow_consumer();
   send_message(connection_, 0);
   wait_for_call();
@@ -91,8 +100,13 @@ TEST_F(BlockedWriteTest, AWriteThatRacesWithASlowApplyDelaysNoOtherSendersExpiry
                           static_cast<int>(RowKind::connection))
                   .c_str());
   send_expired(connection_, 1);
-  wait_until(
-      [&] { return query_value(R"(SELECT count(*) > 0 FROM pg_locks WHERE NOT granted)") == "t"; });
+  // The second attempt follows the search for the locked rows.
+  std::set<std::string> attempts;
+  wait_until([&] {
+    attempts.insert(query_value("SELECT virtualtransaction FROM pg_locks WHERE NOT granted"));
+    attempts.erase("");
+    return attempts.size() >= 2;
+  });
   require_value(connection_.send(make_payload(2, 100), {.ordered = false}));
   wait_for_call();
   ASSERT_TRUE(backend_.execute_sql("ROLLBACK"));
