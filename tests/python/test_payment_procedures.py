@@ -1,6 +1,7 @@
 """The payment example of docs/ledger.md, under the procedures of docs/procedures/backup.md."""
 
 import contextlib
+import random
 import re
 import shutil
 import sqlite3
@@ -179,9 +180,23 @@ class LostDiskTest(PaymentCase):
 
 class LockOrderTest(PaymentCase):
     def test_backlogs_on_shared_accounts_cause_no_deadlock(self) -> None:
-        for name, step in zip(GATEWAY_NAMES, (1, -1)):
-            self.enter_payments(name, [(account, 1) for account in ACCOUNTS[::step]] * 50)
-        gateways = [self.start_block(RUN_GATEWAY, GATEWAY=name) for name in GATEWAY_NAMES]
+        # Slow updates make the transactions of the gateways overlap.
+        query_rows(
+            """CREATE FUNCTION delay_update() RETURNS trigger LANGUAGE plpgsql
+               AS 'BEGIN PERFORM pg_sleep(0.005); RETURN NEW; END';
+               CREATE TRIGGER delay_update BEFORE UPDATE ON accounts
+               FOR EACH ROW EXECUTE FUNCTION delay_update()"""
+        )
+        # Two gateways may share a worker, and could then not deadlock.
+        further_names = [f"gw{number}.example" for number in range(3, 7)]
+        self.run_block(f"pullwire cert issue {' '.join(further_names)}")
+        for name in further_names:
+            self.install_gateway(name)
+        names = [*GATEWAY_NAMES, *further_names]
+        for name in names:
+            accounts = random.Random(name).sample(ACCOUNTS, len(ACCOUNTS))
+            self.enter_payments(name, [(account, 1) for account in accounts] * 5)
+        gateways = [self.start_block(RUN_GATEWAY, GATEWAY=name) for name in names]
         for gateway in gateways:
             self.assertEqual(gateway.wait_for_exit(), 0, gateway.read_errors())
         self.check_ledger()
