@@ -20,7 +20,10 @@ public class Aggregator {
     consumer.awaitClose();
   }
 
-  /** The consumer commits these rows together with the receipts of the messages. */
+  /**
+   * The consumer commits these rows together with the receipts of the messages. A line that a
+   * gateway submits again, as after a lost outbox, gets a second row; see docs/ledger.md.
+   */
   private static void insertRows(Connection connection, MessageBatch batch) throws SQLException {
     try (PreparedStatement insert =
         connection.prepareStatement("INSERT INTO ledger (sender, tag, payload) VALUES (?, ?, ?)")) {

@@ -12,6 +12,8 @@ import (
 	_ "github.com/jackc/pgx/v4/stdlib"
 )
 
+// A line that a gateway submits again, as after a lost outbox, gets a second row.
+// docs/ledger.md has the rules that prevent that.
 const schema = `CREATE TABLE IF NOT EXISTS ledger
                 (position BIGSERIAL, sender TEXT, tag BIGINT, payload BYTEA)`
 
