@@ -141,6 +141,10 @@ func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOption
 	if err := ctx.Err(); err != nil {
 		return MessageID{}, err
 	}
+	isReserved := d.sender.isDurable && d.reserveTag(options.Tag)
+	if isReserved {
+		defer d.releaseTag(options.Tag)
+	}
 	if d.waiterCount.Load() == 0 {
 		if id, err := trySend(); !errors.Is(err, ErrWouldBlock) {
 			return id, err
@@ -148,9 +152,7 @@ func (d *destination) waitUntilAccepted(ctx context.Context, options *SendOption
 	}
 	d.waiterCount.Add(1)
 	defer d.waiterCount.Add(-1)
-	if d.reserveTag(options.Tag) {
-		defer d.releaseTag(options.Tag)
-	} else {
+	if !isReserved {
 		queue := d.findWaitQueue(options)
 		if err := queue.acquire(ctx); err != nil {
 			return MessageID{}, err

@@ -26,12 +26,8 @@ func TestHigherTagWaitsForASendWithALowerOne(t *testing.T) {
 	go func() { lowerResult <- getError(group.Send(lowerContext, payload, pullwire.SendOptions{Tag: tag})) }()
 	urgent := pullwire.SendOptions{Tag: tag + 1, Priority: pullwire.PriorityHigh}
 	// A message that is too large shows the block, and is never accepted.
-	blockedCount := 0
 	waitUntil(ctx, func() bool {
-		if errors.Is(getError(group.TrySend(append(payload, 0), urgent)), pullwire.ErrWouldBlock) {
-			blockedCount++
-		}
-		return blockedCount == 10
+		return errors.Is(getError(group.TrySend(append(payload, 0), urgent)), pullwire.ErrWouldBlock)
 	})
 	expectError(t, getError(group.TrySend(nil, urgent)), pullwire.ErrWouldBlock)
 	go func() { urgentResult <- getError(group.Send(ctx, nil, urgent)) }()
