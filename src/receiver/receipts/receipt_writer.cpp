@@ -64,11 +64,11 @@ bool ReceiptWriter::defer_write(Instant now, ConnectionRecord& record, std::size
   }
   if (ApplicationLocks* locks = queue_.get_application_locks();
       locks != nullptr && locks->is_used()) {
-    std::string key = make_row_key(RowKind::connection, record.get_source().key);
+    const std::string key = make_row_key(RowKind::connection, record.get_source().key);
     if (locks->is_locked(key)) {
       deferral = deferrals_.try_emplace(&record, Deferral{now + kPauseRequestDelay}).first;
       if (now >= deferral->second.pause_time) {
-        locks->request_pause(&record, std::move(key));
+        locks->request_pause(&record, key);
       }
       return true;
     }

@@ -35,9 +35,9 @@ class ApplicationLocks {
   }
 
   /// Asks the application to begin no transaction that locks `key` until `end_pause(writer)`.
-  void request_pause(const void* writer, std::string key) {
+  void request_pause(const void* writer, const std::string& key) {
     const std::scoped_lock lock(mutex_);
-    paused_keys_.try_emplace(writer, std::move(key));
+    paused_keys_.try_emplace(writer, key);
   }
   void end_pause(const void* writer) {
     const std::scoped_lock lock(mutex_);
