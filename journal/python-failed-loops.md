@@ -55,9 +55,16 @@ With `await asyncio.to_thread(receiver.receive_batch)`, 15 of 100 runs committed
 after it had started the next receive. Message 3 had lost its last reference, so its mark was dead, but its release was still running without
 the GIL. A receive that finds a dead mark now waits for such releases, and 100 of 100 runs keep the order.
 
+## A variable that the next receive replaces
+
+`message = receiver.receive()` in a loop committed 1, 2, 4, 3: the assignment dropped the failed message only after the call had taken its successor.
+If the previous result is unsettled and has one reference, the receive reads its caller's next instruction. If that stores into the variable that has the
+reference, the result is about to be released anyway, so it is released first. Unlike a rule on reference counts alone, this releases nothing that the program
+could still use after the statement. Only the caller's own frame is read, and only in that case.
+
 ## What `with` covers
 
-The iterator sees nothing of a single `receive`, a slice, `async for`, or a commit that fails after the loop. In Python 3.11 the traceback
+The iterator sees nothing of a single `receive`, a slice, `async for`, or a commit that fails after the loop, and the assignment rule needs the only reference. In Python 3.11 the traceback
 keeps a comprehension's iterator alive. `with message:` and `with batch:` release whatever is unsettled at the end of the block, with or
 without an exception. They never consume: `delivered` needs an explicit call. The manual shows only these forms.
 

@@ -26,6 +26,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -133,6 +134,10 @@ int fallocate(int file, int mode, off_t offset, off_t size) {
 
 ssize_t pwrite(int file, const void* bytes, size_t size, off_t offset) {
   FORWARD_CALL(pwrite, "pwrite", file, file, bytes, size, offset);
+}
+
+ssize_t pwritev(int file, const struct iovec* vectors, int count, off_t offset) {
+  FORWARD_CALL(pwritev, "pwritev", file, file, vectors, count, offset);
 }
 
 ssize_t read(int file, void* bytes, size_t size) {

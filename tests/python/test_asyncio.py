@@ -155,7 +155,6 @@ class AsyncioTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         poll_events = receiver.poll_events
 
         def poll_checked_events() -> list[pullwire.Event]:
-            # This poll acknowledges the reports of the previous one.
             self.assertEqual(self.events, polled_events)
             polled_events.extend(events := poll_events())
             return events

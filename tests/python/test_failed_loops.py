@@ -65,6 +65,49 @@ class FailedLoopTest(EndpointCase):
                     self.commit_message(message)
         self.check_order()
 
+    def test_loop_over_single_receives(self) -> None:
+        while self.is_running():
+            with contextlib.suppress(OSError):
+                message = self.receiver.receive(TIMEOUT)
+                self.commit_message(message)
+        self.check_order()
+
+    def test_loop_whose_batch_fails_in_a_slice(self) -> None:
+        def commit_messages(messages: list[pullwire.Message]) -> None:
+            for message in messages:
+                self.commit_message(message)
+
+        while self.is_running():
+            with contextlib.suppress(OSError):
+                batch = self.receiver.receive_batch(TIMEOUT, 3)
+                commit_messages(batch[:])
+        self.check_order()
+
+    def test_repeated_async_for(self) -> None:
+        async def commit_all() -> None:
+            receiver = pullwire.AsyncReceiver(self.receiver)
+            while self.is_running():
+                with contextlib.suppress(OSError):
+                    async for message in receiver:
+                        self.commit_message(message)
+                        if not self.is_running():
+                            break
+
+        asyncio.run(commit_all())
+        self.check_order()
+
+    def test_receive_releases_no_message_that_outlives_its_assignment(self) -> None:
+        first = self.receiver.receive(TIMEOUT)
+        messages = []
+        for _ in range(2):
+            message = self.receiver.receive(TIMEOUT)
+            messages.append(message)
+        for _ in range(2):
+            message = None
+            message = self.receiver.receive(TIMEOUT)
+            messages.append(message)
+        self.assertEqual([message.tag for message in (first, *messages)], TAGS)
+
     def test_loop_over_an_enumerated_batch_before_a_single_receive(self) -> None:
         batch = self.receive_batch()
         with self.assertRaises(OSError):

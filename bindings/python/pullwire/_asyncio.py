@@ -3,14 +3,17 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import inspect
 import math
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TYPE_CHECKING, Self
 
 from ._batch import MessageBatch
 from ._endpoints import Receiver, Sender, close_on_exit
 from ._native import Completion, Connection, Group, Message, PendingFlush, WaitingTags
+from ._reports import EventDispatcher
 from ._waiting import start_call, wait_before_cancellation
 from .types import Closed, Event, EventKind, Header, MessageId, Priority, ReceiverAddress, Timeout
 
@@ -26,11 +29,11 @@ _FLUSH_POLL_INTERVAL = 0.05
 
 
 @contextlib.contextmanager
-def _label_cancellation(message_id: MessageId) -> Iterator[None]:
+def _label_exception(message_id: MessageId) -> Iterator[None]:
     try:
         yield
-    except asyncio.CancelledError as error:
-        # `asyncio.timeout` would not recognize a subclass.
+    except BaseException as error:
+        # `asyncio.timeout` would not recognize a subclass of CancelledError.
         vars(error)["message_id"] = message_id
         raise
 
@@ -39,36 +42,49 @@ class _Adapter:
     """What both adapters share: wake-ups, event delivery and closing."""
 
     def __init__(self, endpoint: Sender | Receiver, on_event: EventHandler | None) -> None:
-        # The next poll acknowledges a report, so the handler must have finished by then.
         if any(map(inspect.iscoroutinefunction, (on_event, type(on_event).__call__))):
             raise TypeError("on_event must not be async")
-        self._handler_tasks: set[asyncio.Task[object]] = set()
-        self._unhandled_event_count = 0
         self._endpoint = endpoint
-        self._on_event = on_event
+        self._dispatcher = None
+        if on_event is not None:
+            endpoint._reports.is_acknowledged_by_poll = False
+            self._dispatcher = EventDispatcher(
+                endpoint._reports, on_event, endpoint._acknowledge_report, endpoint._get_report_key
+            )
         self._loop = asyncio.get_running_loop()
-        self._changed = asyncio.Event()
+        self._waiters: dict[asyncio.Future[None], None] = {}
         self._is_closed = False
 
     def _notify_waiters(self) -> None:
-        self._changed.set()
-        self._changed.clear()
+        # An asyncio.Event would stay set if a signal handler raised before its `clear`.
+        for waiter in self._waiters:
+            if not waiter.done():
+                waiter.set_result(None)
 
-    def _call_handler(self, handler: Callable[[Event], object], event: Event) -> None:
-        self._unhandled_event_count -= 1
-        # A plain function that wraps an async one is recognized only by its result.
-        if inspect.iscoroutine(result := handler(event)):
-            task = self._loop.create_task(result)
-            self._handler_tasks.add(task)
-            task.add_done_callback(self._handler_tasks.discard)
+    async def _wait_for_notification(self) -> None:
+        waiter = self._loop.create_future()
+        self._waiters[waiter] = None
+        try:
+            await waiter
+        finally:
+            del self._waiters[waiter]
 
-    def _poll_events(self) -> list[Event]:
-        events = self._endpoint.poll_events()
-        if self._on_event is not None:
-            for event in events:
-                self._unhandled_event_count += 1
-                self._loop.call_soon(self._call_handler, self._on_event, event)
-        return events
+    def _apply_event(self, event: Event) -> None:
+        """Updates the adapter's own state. It may get the latest events again, in their order."""
+
+    def _poll_events(self) -> None:
+        # No signal handler runs between the return of the poll and this operator.
+        self._endpoint._reports.queued += self._endpoint.poll_events()
+        self._dispatch_events()
+
+    def _dispatch_events(self) -> None:
+        queued = self._endpoint._reports.queued
+        for event in queued:
+            self._apply_event(event)
+        if self._dispatcher is None:
+            queued.clear()
+        elif queued:
+            self._loop.call_soon(self._dispatcher.call_handlers)
 
     def _check_open(self) -> None:
         if self._is_closed:
@@ -85,6 +101,8 @@ class _Adapter:
     def _mark_closed(self) -> None:
         self._remove_readers()
         self._is_closed = True
+        if self._dispatcher is not None:
+            self._dispatcher.is_closed = True
         self._notify_waiters()
 
     async def _run_close(self, close: Callable[[], None]) -> None:
@@ -128,25 +146,31 @@ class AsyncReceiver(_Adapter):
     async def receive_batch(self, max_count: int = 256) -> MessageBatch:
         """Returns at least one message, or raises Closed."""
         # Other tasks run even while messages are always available.
+        self.receiver._abandoned.release_replaced_result()
         await asyncio.sleep(0)
         while True:
             self._check_open()
-            # This poll would acknowledge a report that another task has polled for the handler.
-            if self._unhandled_event_count == 0:
+            # One poll serves all tasks until the handler has its events.
+            if self.receiver._reports.queued:
+                self._dispatch_events()
+            else:
                 self._poll_events()
             if messages := self.receiver.receive_batch(0, max_count):
                 return messages
             self._add_readers(self._handle_readable)
-            await self._changed.wait()
+            await self._wait_for_notification()
 
     def __aiter__(self) -> Self:
         return self
 
     async def __anext__(self) -> Message:
+        self.receiver._abandoned.release_replaced_result()
         try:
-            return (await self.receive_batch(1))[0]
+            message = (await self.receive_batch(1))[0]
         except Closed:
             raise StopAsyncIteration from None
+        self.receiver._abandoned.latest_result = weakref.ref(message)
+        return message
 
 
 class AsyncSender(_Adapter):
@@ -155,6 +179,9 @@ class AsyncSender(_Adapter):
     def __init__(self, sender: Sender, on_event: EventHandler | None = None) -> None:
         super().__init__(sender, on_event)
         self.sender = sender
+        # Without a handler, the reports come again at the next start.
+        sender._reports.is_acknowledged_by_poll = False
+        self._polled_completions: collections.deque[Completion] = collections.deque()
         # Bounded by the send buffers, which count a completion until it is acknowledged.
         self._completions: collections.deque[Completion] = collections.deque()
         self._outcome_futures: dict[MessageId, asyncio.Future[Completion]] = {}
@@ -195,31 +222,48 @@ class AsyncSender(_Adapter):
     async def cancel(self, message_id: MessageId, timeout: float | None = None) -> None:
         await asyncio.shield(start_call(lambda: self.sender.cancel(message_id, timeout)))
 
-    def _handle_readable(self) -> None:
-        for event in self._poll_events():
-            if event.kind is EventKind.STORED:
-                self._stored_ends.update((r.stream_id, r.sequences.stop) for r in event.ranges)
-            elif event.kind in (EventKind.STORAGE_FAILED, EventKind.STORAGE_RECOVERED):
-                self._has_storage_failed = event.kind is EventKind.STORAGE_FAILED
-        for completion in self.sender.poll_completions(0):
-            future = self._outcome_futures.pop(completion.id, None)
+    def _apply_event(self, event: Event) -> None:
+        if event.kind is EventKind.STORED:
+            self._stored_ends.update((r.stream_id, r.sequences.stop) for r in event.ranges)
+        elif event.kind in (EventKind.STORAGE_FAILED, EventKind.STORAGE_RECOVERED):
+            self._has_storage_failed = event.kind is EventKind.STORAGE_FAILED
+
+    def _dispatch_completions(self) -> None:
+        """A signal handler can raise after any call, so only operators move a completion."""
+        polled = self._polled_completions
+        polled += self.sender.poll_completions(0)
+        while polled:
+            completion = polled[0]
+            message_id = completion.id
+            future = self._outcome_futures.get(message_id)
             if future is None or future.cancelled():
-                self._completions.append(completion)
-            else:
+                self._completions += (completion,)
+            elif not future.done():
                 future.set_result(completion)
-        self._notify_waiters()
+            del polled[0]
+            self._outcome_futures.pop(message_id, None)
+
+    def _handle_readable(self) -> None:
+        try:
+            self._poll_events()
+            self._dispatch_completions()
+            self._notify_waiters()
+        except BaseException:
+            # The descriptor does not show what this call has taken from the sender.
+            self._loop.call_soon(self._handle_readable)
+            raise
 
     def _mark_closed(self) -> None:
         self._handle_readable()
         for future in self._outcome_futures.values():
-            if not future.cancelled():
+            if not future.done():
                 future.set_exception(Closed("closed", "the message stays pending in the outbox"))
         self._outcome_futures.clear()
         super()._mark_closed()
 
     async def _wait_for_change(self) -> None:
         self._check_open()
-        await self._changed.wait()
+        await self._wait_for_notification()
 
     async def _flush_targets(
         self, targets: Sequence[Sender | Connection], timeout: float | None
@@ -235,7 +279,7 @@ class AsyncSender(_Adapter):
                     min(remaining, _FLUSH_POLL_INTERVAL), self._notify_waiters
                 )
                 try:
-                    await self._changed.wait()
+                    await self._wait_for_notification()
                 finally:
                     timer.cancel()
 
@@ -254,24 +298,30 @@ class AsyncSender(_Adapter):
         if not self._is_unstored(message_id):
             return True
         flush = PendingFlush(self.sender)
-        call = start_call(lambda: flush.withdraw_unstored_message(message_id))
+        withdraw = functools.partial(flush.withdraw_unstored_message, message_id)
         # The call is short, and only its result tells whether the message will be sent.
-        while not call.done():
+        try:
+            call = start_call(withdraw)
+        except (RuntimeError, MemoryError):
+            call = None  # No thread is available.
+        while call and not call.done():
             with contextlib.suppress(asyncio.CancelledError):
                 await asyncio.wait([call])
         try:
-            call.result()
+            call.result() if call else withdraw()
         except Timeout:
             return False
         return True
 
     async def _wait_for_outcome(self, message_id: MessageId) -> Completion:
         future: asyncio.Future[Completion] = self._loop.create_future()
-        self._outcome_futures[message_id] = future
         try:
-            return await future
-        except asyncio.CancelledError:
-            if future.done() and not future.cancelled() and future.exception() is None:
+            self._outcome_futures[message_id] = future
+            with _label_exception(message_id):
+                return await future
+        except BaseException:
+            future.cancel()
+            if not future.cancelled() and future.exception() is None:
                 self._completions.append(future.result())
                 self._notify_waiters()
             raise
@@ -283,8 +333,11 @@ class AsyncSender(_Adapter):
         while not self._completions:
             if self._is_closed:
                 raise StopAsyncIteration
-            await self._changed.wait()
-        return self._completions.popleft()
+            await self._wait_for_notification()
+        # A signal handler could raise after `popleft`.
+        completion = self._completions[0]
+        del self._completions[0]
+        return completion
 
 
 class _AsyncTarget:
@@ -328,7 +381,7 @@ class _AsyncTarget:
         self, tag: int, priority: Priority | str, try_send: Callable[[], MessageId | None]
     ) -> MessageId:
         message_id = await self._accept_message(tag, priority, try_send)
-        with _label_cancellation(message_id):
+        with _label_exception(message_id):
             if await wait_before_cancellation(
                 lambda: self._sender._wait_until_stored(message_id),
                 lambda: self._sender._store_or_withdraw(message_id),
@@ -340,8 +393,7 @@ class _AsyncTarget:
         self, tag: int, priority: Priority | str, try_send: Callable[[], MessageId | None]
     ) -> Completion:
         message_id = await self._accept_message(tag, priority, try_send)
-        with _label_cancellation(message_id):
-            return await self._sender._wait_for_outcome(message_id)
+        return await self._sender._wait_for_outcome(message_id)
 
     async def flush(self, timeout: float | None = None) -> None:
         await self._sender._flush_targets(self._connections, timeout)

@@ -1,6 +1,8 @@
 """Receipts in SQLite or PostgreSQL, and a consumer that applies each message exactly once."""
 
+import asyncio
 import atexit
+import functools
 import inspect
 import os
 import threading
@@ -11,7 +13,7 @@ from typing import Any, Self
 
 from . import _native
 from ._endpoints import Receiver, StrPath, _open_logs, close_on_exit
-from .types import Error, Event, Header, MessageId, Priority
+from .types import Closed, Error, Event, Header, MessageId, Priority
 
 if not hasattr(_native, "Consumer"):
     raise ImportError("pullwire was built without SQL; build it with PULLWIRE_BUILD_STORES=ON")
@@ -60,6 +62,12 @@ def promote_store(database: Postgres) -> None:
     _native.promote_postgres_store(database)
 
 
+def _call_handler(handler: Callable[..., object], *arguments: object) -> None:
+    # A plain function that wraps an async one is recognized only by its result.
+    if inspect.iscoroutine(result := handler(*arguments)):
+        asyncio.run(result)
+
+
 class Consumer(_native.Consumer):
     """A receiver whose threads apply each message to `database` exactly once, until `close`.
 
@@ -92,8 +100,11 @@ class Consumer(_native.Consumer):
 
         def forward_event(event: Event) -> None:
             is_open.wait()
-            if on_event and (consumer := reference()):
-                on_event(consumer.receiver, event)
+            if on_event is None:
+                return
+            if (consumer := reference()) is None:
+                raise Closed("closed", "the consumer was dropped before on_event got the event")
+            _call_handler(on_event, consumer.receiver, event)
 
         arguments = bound.arguments | {
             "apply": apply,
@@ -101,7 +112,7 @@ class Consumer(_native.Consumer):
             "worker_count": worker_count,
             "max_batch_size": max_batch_size,
             "on_event": forward_event,
-            "on_failure": on_failure,
+            "on_failure": on_failure and functools.partial(_call_handler, on_failure),
         }
         with _open_logs(bound.arguments["key_log_file"]) as (log, key_log):
             try:
