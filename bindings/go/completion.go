@@ -80,7 +80,7 @@ func AcknowledgeAll(completions []*Completion) {
 }
 
 // ReceiveCompletion waits for the next outcome that no Deliver call waits for. It returns ErrClosed
-// once the sender has stopped and every outcome has been received.
+// once the sender has stopped and every outcome has been received or handled.
 func (s *Sender) ReceiveCompletion(ctx context.Context) (*Completion, error) {
 	completions, err := s.receiveCompletions(ctx, 1)
 	if err != nil {
@@ -101,7 +101,7 @@ func (s *Sender) receiveCompletions(ctx context.Context, maxCount int) ([]*Compl
 	}
 	defer table.readerLock.release()
 	for {
-		added, isFinished := table.added.subscribe(), s.finished.isSet()
+		added, isFinished := table.added.subscribe(), s.handled.isSet()
 		if completions := table.take(maxCount); len(completions) > 0 {
 			return completions, nil
 		}
@@ -110,7 +110,7 @@ func (s *Sender) receiveCompletions(ctx context.Context, maxCount int) ([]*Compl
 		}
 		select {
 		case <-added:
-		case <-s.finished.done:
+		case <-s.handled.done:
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
@@ -136,6 +136,7 @@ type completionHandler struct {
 	handle     func(*Completion) error
 	queue      callbackQueue
 	firstError atomic.Pointer[error]
+	callCount  atomic.Uint64
 }
 
 func (s *Sender) handleCompletions(completions []*Completion) {
@@ -143,6 +144,7 @@ func (s *Sender) handleCompletions(completions []*Completion) {
 		handledCount := 0
 		err := <-startCallback("HandleCompletion", func() error {
 			for ; handledCount < len(completions); handledCount++ {
+				s.completionHandler.callCount.Add(1)
 				if err := s.completionHandler.handle(completions[handledCount]); err != nil {
 					return err
 				}
@@ -160,6 +162,17 @@ func (s *Sender) handleCompletions(completions []*Completion) {
 		s.completions.enqueue(failed)
 		s.completions.added.notify()
 		completions = completions[handledCount+1:]
+	}
+}
+
+// waitWhileProgressing returns if the handler is idle, or if one call takes callbackDrainTimeout.
+func (handler *completionHandler) waitWhileProgressing() {
+	for {
+		callCount := handler.callCount.Load()
+		handler.queue.drain()
+		if handler.callCount.Load() == callCount {
+			return
+		}
 	}
 }
 

@@ -34,8 +34,12 @@ func (kind EventKind) String() string {
 	return C.GoString(C.pullwire_get_event_name(C.pullwire_event_kind(kind)))
 }
 
-// isReport returns whether the event comes again after a restart until it is acknowledged.
+// isReport returns whether a sender's event comes again after a restart until it is acknowledged.
 func (kind EventKind) isReport() bool {
+	return kind.isRollbackReport() || kind == EventStorageDamaged
+}
+
+func (kind EventKind) isRollbackReport() bool {
 	return kind == EventReceiptsLost || kind == EventOutboxBehind
 }
 

@@ -113,10 +113,12 @@ func (h *messageHandle) take() *C.pullwire_message {
 
 // settle makes call also after Close, because it frees messages, which outlive their receiver.
 func (r *Receiver) settle(call nativeCall) error {
+	r.closeLock.RLock()
+	defer r.closeLock.RUnlock()
 	r.shortCalls <- struct{}{}
 	defer r.shortCalls.release()
 	err := runNativeCall(call)
-	if err == nil && r.closing.isSet() {
+	if err == nil && r.isClosed {
 		return errEndpointClosed
 	}
 	return err

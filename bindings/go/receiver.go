@@ -7,7 +7,7 @@ import (
 	"context"
 	"database/sql"
 	"io"
-	"time"
+	"sync"
 )
 
 // ReceiverOptions configure [OpenReceiver], and the receiver of a [Consumer].
@@ -57,6 +57,7 @@ type ReceiverOptions struct {
 	Authorize func(senderName string) bool
 	// HandleEvent gets the events in order, one at a time, and may use the receiver.
 	// EventOutboxBehind comes again after each restart until HandleEvent has returned for it.
+	// After a panic for a rollback report, it gets that report again each second.
 	HandleEvent func(*Receiver, Event)
 	// ExplicitAcknowledgement makes that event come again until [Receiver.AcknowledgeOutboxBehind].
 	ExplicitAcknowledgement bool
@@ -101,9 +102,12 @@ type Receiver struct {
 	addresses    []string
 	metrics      metricsFormatter
 	eventHandler func(*Receiver, Event)
-	isExplicit   bool
+	events       receiverEvents
 	// Only its holder waits in C.
 	readerLock semaphore
+	// Close holds it during the native close, so a verdict either precedes that or has no effect.
+	closeLock sync.RWMutex
+	isClosed  bool
 }
 
 // OpenReceiver starts to listen. Call [Receiver.Shutdown] or [Receiver.Close] to stop.
@@ -130,7 +134,8 @@ func OpenReceiver(options ReceiverOptions) (*Receiver, error) {
 
 func newReceiver(options *ReceiverOptions) *Receiver {
 	r := &Receiver{endpoint: newEndpoint(), opened: newLatch(), readerLock: make(semaphore, 1)}
-	r.eventHandler, r.isExplicit = options.HandleEvent, options.ExplicitAcknowledgement
+	r.eventHandler, r.events.isExplicit = options.HandleEvent, options.ExplicitAcknowledgement
+	r.events.unhandledCounts = map[reportKey]int{}
 	r.callbacks = &endpointCallbacks{
 		log: options.Log, keyLogWriter: options.KeyLogWriter, authorize: options.Authorize, closing: r.closing,
 	}
@@ -194,27 +199,6 @@ func (r *Receiver) start(native *C.pullwire_receiver, free func()) {
 	r.opened.set()
 	if r.eventHandler != nil && !r.isOfConsumer {
 		go r.pollEvents()
-	}
-}
-
-// pollEvents uses a timer, because the receiver's descriptor stays readable while messages wait.
-func (r *Receiver) pollEvents() {
-	for !r.closing.isSet() {
-		events := collectValues(readEvent, func(target C.uintptr_t) {
-			_ = r.useHandle(func() error { C.bridge_poll_receiver_events(r.native, target); return nil })
-		})
-		for _, event := range events {
-			r.handleEvent(event)
-		}
-		time.Sleep(pollInterval)
-	}
-}
-
-func (r *Receiver) handleEvent(event Event) {
-	hasReturned := r.callbacks.runCallback("HandleEvent", func() { r.eventHandler(r, event) })
-	if hasReturned && event.Kind == EventOutboxBehind && !r.isExplicit {
-		// After an error, the report comes again.
-		_ = r.AcknowledgeOutboxBehind(event.PeerName)
 	}
 }
 
@@ -299,7 +283,10 @@ func (r *Receiver) Close() (err error) {
 	r.closeOnce.Do(func() {
 		r.stopping.set()
 		r.closing.set()
+		r.closeLock.Lock()
 		err = r.closeWithin(0, r.closeNative)
+		r.isClosed = true
+		r.closeLock.Unlock()
 		r.freeHandle(func() {
 			r.metrics.free()
 			r.free()

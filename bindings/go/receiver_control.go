@@ -32,25 +32,6 @@ func (r *Receiver) SetSenderPolicy(senderName string, policy SenderPolicy) error
 	})
 }
 
-// AcknowledgeLostReceipts resumes a sender that waits because of EventReceiptsLost. It covers the
-// reports that HandleEvent has been given.
-func (r *Receiver) AcknowledgeLostReceipts(senderName string) error {
-	var a arena
-	name := a.copyString(senderName)
-	return r.callWithArguments(&a, func(e *C.pullwire_error) C.pullwire_status {
-		return C.pullwire_receiver_acknowledge_lost_receipts_with_error(r.native, name, e)
-	})
-}
-
-// AcknowledgeOutboxBehind ends the repetition of EventOutboxBehind; see ExplicitAcknowledgement.
-func (r *Receiver) AcknowledgeOutboxBehind(senderName string) error {
-	var a arena
-	name := a.copyString(senderName)
-	return r.callWithArguments(&a, func(e *C.pullwire_error) C.pullwire_status {
-		return C.pullwire_receiver_acknowledge_outbox_behind_with_error(r.native, name, e)
-	})
-}
-
 // DisconnectSender ends a sender's sessions and drops its queued messages, which the sender keeps.
 // The sender connects again unless Authorize or the credentials refuse it.
 func (r *Receiver) DisconnectSender(senderName string) error {

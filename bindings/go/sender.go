@@ -59,7 +59,8 @@ type SenderOptions struct {
 	// to ReceiveCompletions instead, the error is logged, and Shutdown returns the first such error.
 	HandleCompletion func(*Completion) error
 	// HandleEvent gets the events in order, one at a time, and may use the sender. A rollback
-	// report comes again after each restart until HandleEvent has returned for it.
+	// report or EventStorageDamaged comes again after each restart until HandleEvent has returned
+	// for it.
 	HandleEvent func(*Sender, Event)
 	// ExplicitAcknowledgement makes a report come again until [Sender.AcknowledgeReports].
 	ExplicitAcknowledgement bool
@@ -88,6 +89,8 @@ type Sender struct {
 	stopped *latch
 	// Set once all of its output has been taken too.
 	finished *latch
+	// Set once HandleCompletion has returned for all of that output too.
+	handled *latch
 }
 
 // OpenSender opens the outbox. Call [Sender.Close] to unlock it.
@@ -109,7 +112,7 @@ func OpenSender(options SenderOptions) (*Sender, error) {
 }
 
 func newSender(options *SenderOptions) *Sender {
-	s := &Sender{endpoint: newEndpoint(), stopped: newLatch(), finished: newLatch()}
+	s := &Sender{endpoint: newEndpoint(), stopped: newLatch(), finished: newLatch(), handled: newLatch()}
 	s.isDurable = options.OutboxDirectory != ""
 	s.callbacks = &endpointCallbacks{log: options.Log, keyLogWriter: options.KeyLogWriter, closing: s.closing}
 	s.events.handler, s.events.isExplicit = options.HandleEvent, options.ExplicitAcknowledgement
@@ -159,6 +162,7 @@ const busyCompletionCount = 16
 // takeOutput is the only goroutine that polls the sender. It never waits for the application.
 func (s *Sender) takeOutput() {
 	defer s.finished.set()
+	defer s.completionHandler.queue.push(true, s.handled.set)
 	list := new(C.bridge_completion_list)
 	defer func() { C.free(unsafe.Pointer(list.items)) }()
 	for {
@@ -289,12 +293,16 @@ func (s *Sender) waitUntilFinished() {
 
 // Close stops the sender at once, and unlocks its outbox. It returns ErrTimeout if a message had no
 // outcome. The remaining completions can still be received, but no longer acknowledged, so a
-// directory outbox reports them again at the next start. Further calls return nil.
+// directory outbox reports them again at the next start. An outbox in memory cannot, so Close then
+// waits while HandleCompletion returns at least once a second. Further calls return nil.
 func (s *Sender) Close() (err error) {
 	s.closeOnce.Do(func() {
 		s.stopping.set()
 		err = s.closeWithin(0, s.closeNative)
 		s.waitUntilFinished()
+		if !s.isDurable {
+			s.completionHandler.waitWhileProgressing()
+		}
 		s.closing.set()
 		s.freeHandle(func() {
 			C.pullwire_sender_release_outbox(s.native)

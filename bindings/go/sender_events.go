@@ -38,27 +38,31 @@ func (s *Sender) takeEvents() int {
 			s.events.polledCount++
 		}
 		if event := event; s.events.handler != nil {
-			isRequired := event.Kind.isReport() || event.Kind == EventStorageDamaged
-			s.events.queue.push(isRequired, func() { s.handleEvent(event) })
+			s.events.queue.push(event.Kind.isReport(), func() { s.handleEvent(event) })
 		}
 	}
 	return len(events)
 }
 
 func (s *Sender) handleEvent(event Event) {
-	if event.Kind.isReport() {
-		s.events.mutex.Lock()
-		s.events.startedCount++
-		s.events.mutex.Unlock()
+	countStarted := func(change int) {
+		if event.Kind.isReport() {
+			s.events.mutex.Lock()
+			defer s.events.mutex.Unlock()
+			s.events.startedCount += change
+		}
 	}
-	hasReturned := s.callbacks.runCallback("HandleEvent", func() { s.events.handler(s, event) })
-	if hasReturned && event.Kind.isReport() && !s.events.isExplicit {
+	countStarted(1)
+	if !s.callbacks.runCallback("HandleEvent", func() { s.events.handler(s, event) }) {
+		// No later acknowledgement covers this report, so it comes again after a restart.
+		countStarted(-1)
+	} else if event.Kind.isReport() && !s.events.isExplicit {
 		// After an error, the report comes again.
 		_ = s.countAcknowledgement(func(count int) int { return count + 1 })
 	}
 }
 
-// AcknowledgeReports acknowledges the rollback reports that HandleEvent has been given. It is for
+// AcknowledgeReports acknowledges the reports that HandleEvent has been given. It is for
 // SenderOptions.ExplicitAcknowledgement, and does nothing without that.
 func (s *Sender) AcknowledgeReports() error {
 	if !s.events.isExplicit {

@@ -1,6 +1,7 @@
 package tests
 
 import (
+	"context"
 	"errors"
 	"pullwire"
 	"runtime"
@@ -99,6 +100,23 @@ func TestHandleEventMayUseAndCloseItsEndpoint(t *testing.T) {
 	}})
 	connections <- connectTo(sender, receiver)
 	check(receiveValue(ctx, receiverResult))
+}
+
+func TestHandleEventMayShutDownItsConsumer(t *testing.T) {
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		result := make(chan error, 1)
+		consumer := must(pullwire.OpenConsumer(l.db, pullwire.ConsumerOptions{
+			Apply: insertMessages,
+			Receiver: completeReceiverOptions(pullwire.ReceiverOptions{HandleEvent: func(receiver *pullwire.Receiver, event pullwire.Event) {
+				if event.Kind == pullwire.EventConnected {
+					result <- receiver.Shutdown(context.Background())
+				}
+			}}),
+		}))
+		defer consumer.Close()
+		connectTo(openSender(t, pullwire.SenderOptions{}), consumer.Receiver())
+		check(receiveValue(l.ctx, result))
+	})
 }
 
 func TestAuthorizeMayCloseItsReceiver(t *testing.T) {

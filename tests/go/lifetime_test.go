@@ -194,7 +194,7 @@ func TestAcknowledgementsAreStoredWithoutClose(t *testing.T) {
 		if hasHandler {
 			options.HandleCompletion = func(*pullwire.Completion) error {
 				// This returns once the sender has stopped.
-				if err := getError(sender.Load().ReceiveCompletion(ctx)); !errors.Is(err, pullwire.ErrClosed) {
+				if err := sender.Load().Shutdown(limitContext(t, 0)); !errors.Is(err, context.DeadlineExceeded) {
 					return err
 				}
 				return nil
