@@ -47,7 +47,10 @@ pullwire_consumer* open_consumer(Options receiver_options, Options consumer_opti
   options.context = context;
   options.apply = apply_batch;
   options.handle_event = [](auto self, auto /*receiver*/, auto event) {
-    call_java(get_callbacks(self), "handleEvent", encode_value(*event));
+    if (!call_java(get_callbacks(self), "handleEvent", encode_value(*event))) {
+      // The consumer then passes a report again.
+      throw std::runtime_error("the JVM could not take the event");
+    }
   };
   options.handle_failure = [](auto self, auto message, auto status, auto error_message) {
     call_java(get_callbacks(self), "handleFailure", message, static_cast<int>(status),

@@ -32,11 +32,47 @@ pullwire_group* connect_group(pullwire_sender* sender, Options options) {
   return create_handle<pullwire_group>(pullwire_sender_connect_group, sender, &converted);
 }
 
-/// Returns the encoded id, or null if the buffer is full. `rare_options` may be null.
+jfieldID find_field(JNIEnv* environment, jobject object, const char* name, const char* signature) {
+  jfieldID field = environment->GetFieldID(environment->GetObjectClass(object), name, signature);
+  if (field == nullptr) {
+    throw PendingException();
+  }
+  return field;
+}
+
+/// Sets the fields of a Java MessageId. Only the constructor can fail.
+class MessageIdFields {
+ public:
+  MessageIdFields(JNIEnv* environment, jobject id)
+      : stream_id_(find_field(environment, id, "streamId", "Lorg/pullwire/StreamId;")),
+        sequence_(find_field(environment, id, "sequence", "J")),
+        high_bits_(
+            find_field(environment, environment->GetObjectField(id, stream_id_), "highBits", "J")),
+        low_bits_(
+            find_field(environment, environment->GetObjectField(id, stream_id_), "lowBits", "J")) {}
+
+  void write_id(JNIEnv* environment, jobject id, const pullwire_message_id& source) const {
+    const auto words = std::bit_cast<std::array<std::uint64_t, 2>>(source.stream_id);
+    jobject stream_id = environment->GetObjectField(id, stream_id_);
+    environment->SetLongField(stream_id, high_bits_, static_cast<jlong>(be64toh(words[0])));
+    environment->SetLongField(stream_id, low_bits_, static_cast<jlong>(be64toh(words[1])));
+    environment->SetLongField(id, sequence_, static_cast<jlong>(source.sequence));
+  }
+
+ private:
+  jfieldID stream_id_;
+  jfieldID sequence_;
+  jfieldID high_bits_;
+  jfieldID low_bits_;
+};
+
+/// Sets the fields of `result_id`, or returns false if the buffer is full. `rare_options` may be
+/// null.
 template <auto kTrySend, typename Destination>
-jbyteArray try_send(Destination* destination, jbyteArray payload, std::uint64_t tag, bool has_key,
-                    std::uint64_t key, jbyteArray rare_options) {
+bool try_send(Destination* destination, jbyteArray payload, std::uint64_t tag, bool has_key,
+              std::uint64_t key, jbyteArray rare_options, jobject result_id) {
   JNIEnv* environment = find_environment();
+  static const MessageIdFields kIdFields(environment, result_id);
   std::optional<Options> source;
   pullwire_send_options options{.struct_size = sizeof options};
   if (rare_options != nullptr) {
@@ -59,10 +95,11 @@ jbyteArray try_send(Destination* destination, jbyteArray payload, std::uint64_t 
   pullwire_message_id id{};
   const pullwire_status status = kTrySend(destination, bytes, size, &options, &id);
   if (status == PULLWIRE_WOULD_BLOCK) {
-    return nullptr;
+    return false;
   }
   check_status(status);
-  return make_byte_array(environment, encode_value(id));
+  kIdFields.write_id(environment, result_id, id);
+  return true;
 }
 
 std::string get_recovered_state(const pullwire_connection* connection) {
@@ -93,8 +130,9 @@ pullwire_status cancel_message(pullwire_sender* sender, const IdWords& id, std::
   return pullwire_sender_cancel(sender, &converted, timeout);
 }
 
-pullwire_status abort_unstored_message(pullwire_sender* sender, const IdWords& id) {
-  const pullwire_message_id converted = read_message_id(id);
+pullwire_status abort_unstored_message(pullwire_sender* sender, std::uint64_t high_bits,
+                                       std::uint64_t low_bits, std::uint64_t sequence) {
+  const pullwire_message_id converted = read_message_id({high_bits, low_bits, sequence});
   return pullwire_sender_abort_unstored_message(sender, &converted);
 }
 

@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Supplier;
+import java.util.concurrent.locks.StampedLock;
+import java.util.function.Predicate;
 
 /**
  * Passes outcomes to the application's handler and to their futures. It acknowledges an outcome
@@ -23,7 +23,9 @@ final class CompletionDispatcher {
   private final int maxBatchSize;
   private final Map<MessageId, CompletableFuture<Completion>> futures = new ConcurrentHashMap<>();
   /** A send holds the read lock until it has registered its future. */
-  private final ReadWriteLock registrationLock = new ReentrantReadWriteLock();
+  private final ReadWriteLock registrationLock = new StampedLock().asReadWriteLock();
+  /** The list of the futures that a full heap has kept out of the map. This monitor guards it. */
+  private CallbackFuture<Completion> unregisteredFutures;
   private final long queue = Native.createCompletionQueue();
   /** These two are written under the sender's poll lock. */
   private volatile long polledCount;
@@ -43,17 +45,27 @@ final class CompletionDispatcher {
     this.maxBatchSize = maxBatchSize;
   }
 
-  /** Returns the future of the message that {@code trySend} accepts, or null if it returns null. */
-  CompletableFuture<Completion> sendWithFuture(Supplier<MessageId> trySend) {
-    CompletableFuture<Completion> future = new CallbackFuture<>();
+  CompletableFuture<Completion> createFuture() {
+    return new CallbackFuture<>(MessageId.allocateId());
+  }
+
+  /** Registers a result of {@link #createFuture} if {@code trySend} accepts its message. */
+  boolean sendWithFuture(CompletableFuture<Completion> result, Predicate<MessageId> trySend) {
+    CallbackFuture<Completion> future = (CallbackFuture<Completion>) result;
     registrationLock.readLock().lock();
     try {
-      MessageId id = trySend.get();
-      if (id == null) {
-        return null;
+      if (!trySend.test(future.id)) {
+        return false;
       }
-      futures.put(id, future);
-      return future;
+      try {
+        futures.put(future.id, future);
+      } catch (OutOfMemoryError | BootstrapMethodError error) {
+        synchronized (this) {
+          future.next = unregisteredFutures;
+          unregisteredFutures = future;
+        }
+      }
+      return true;
     } finally {
       registrationLock.readLock().unlock();
     }
@@ -108,6 +120,14 @@ final class CompletionDispatcher {
   private void waitForRegistrations() {
     registrationLock.writeLock().lock();
     registrationLock.writeLock().unlock();
+    synchronized (this) {
+      while (unregisteredFutures != null) {
+        CallbackFuture<Completion> future = unregisteredFutures;
+        futures.put(future.id, future);
+        unregisteredFutures = future.next;
+        future.next = null;
+      }
+    }
   }
 
   private void handleCompletions(long end) {
@@ -183,9 +203,17 @@ final class CompletionDispatcher {
 
   /** Refuses a wait on the callback thread, because only that thread could end it. */
   private final class CallbackFuture<T> extends CompletableFuture<T> {
+    /** Null for a dependent stage. */
+    private final MessageId id;
+    private CallbackFuture<T> next;
+
+    CallbackFuture(MessageId id) {
+      this.id = id;
+    }
+
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-      return new CallbackFuture<>();
+      return new CallbackFuture<>(null);
     }
 
     @Override

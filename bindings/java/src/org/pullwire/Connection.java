@@ -35,8 +35,9 @@ public final class Connection extends Destination {
   }
 
   @Override
-  byte[] sendNatively(byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions) {
-    return Native.sendOnConnection(pointer, payload, tag, hasKey, key, rareOptions);
+  boolean sendNatively(
+      byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions, MessageId id) {
+    return Native.sendOnConnection(pointer, payload, tag, hasKey, key, rareOptions, id);
   }
 
   @Override

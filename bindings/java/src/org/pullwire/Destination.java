@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Supplier;
+import java.util.function.BooleanSupplier;
 
 /**
  * A connection or a group. All methods are thread-safe. Each copies the payload before it returns.
@@ -46,14 +46,16 @@ public abstract class Destination {
   public final MessageId send(byte[] payload, SendOptions options, Duration timeout)
       throws InterruptedException {
     Deadline deadline = new Deadline(timeout);
-    MessageId id = waitForSpace(() -> submitMessage(payload, options), options, deadline);
+    MessageId id = MessageId.allocateId();
+    waitForSpace(() -> submitMessage(payload, options, id), options, deadline);
     sender.waitForSync(id, deadline);
     return id;
   }
 
   /** Waits neither for space nor for the sync. The result is empty if the buffer is full. */
   public final Optional<MessageId> trySend(byte[] payload, SendOptions options) {
-    return Optional.ofNullable(submitMessage(payload, options));
+    Optional<MessageId> id = Optional.of(MessageId.allocateId());
+    return submitMessage(payload, options, id.get()) ? id : Optional.empty();
   }
 
   public final CompletableFuture<Completion> deliver(byte[] payload, SendOptions options)
@@ -67,13 +69,16 @@ public abstract class Destination {
    */
   public final CompletableFuture<Completion> deliver(
       byte[] payload, SendOptions options, Duration timeout) throws InterruptedException {
-    return waitForSpace(() -> submitWithFuture(payload, options), options, new Deadline(timeout));
+    CompletableFuture<Completion> future = sender.completions.createFuture();
+    waitForSpace(() -> submitWithFuture(payload, options, future), options, new Deadline(timeout));
+    return future;
   }
 
   /** Like {@code deliver}, but the result is empty if the buffer is full. */
   public final Optional<CompletableFuture<Completion>> tryDeliver(
       byte[] payload, SendOptions options) {
-    return Optional.ofNullable(submitWithFuture(payload, options));
+    Optional<CompletableFuture<Completion>> future = Optional.of(sender.completions.createFuture());
+    return submitWithFuture(payload, options, future.get()) ? future : Optional.empty();
   }
 
   public final void flush() throws InterruptedException {
@@ -85,9 +90,9 @@ public abstract class Destination {
     sender.flushMessages(ignored -> beginFlush(), timeout);
   }
 
-  /** Returns the encoded id, or null if the buffer is full. */
-  abstract byte[] sendNatively(
-      byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions);
+  /** Sets the fields of {@code id}. Returns false if the buffer is full. */
+  abstract boolean sendNatively(
+      byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions, MessageId id);
 
   abstract long beginFlush();
 
@@ -96,29 +101,37 @@ public abstract class Destination {
   /** Returns a number that is equal for normal messages that compete for the same space. */
   abstract long getQueueIndex(SendOptions options);
 
-  /** Returns null if the buffer is full. */
-  private MessageId submitMessage(byte[] payload, SendOptions options) {
+  /**
+   * Returns false if the buffer is full. An exception must mean that nothing is sent, so no caller
+   * may let an allocation fail once this has returned true.
+   */
+  private boolean submitMessage(byte[] payload, SendOptions options, MessageId id) {
     Objects.requireNonNull(payload, "payload");
     if (sender.isClosing()) {
       throw sender.handle.createClosedError();
     }
-    byte[] id = sender.handle.call(ignored -> sendNatively(payload, options.tag(),
-        options.key().isPresent(), options.key().orElse(0), options.encodeRareOptions()));
-    return id == null ? null : RecordDecoder.decodeValue(MessageId.class, id);
+    sender.handle.acquire();
+    try {
+      return sendNatively(payload, options.tag(), options.key().isPresent(),
+          options.key().orElse(0), options.encodeRareOptions(), id);
+    } finally {
+      sender.handle.release();
+    }
   }
 
-  private CompletableFuture<Completion> submitWithFuture(byte[] payload, SendOptions options) {
-    return sender.completions.sendWithFuture(() -> submitMessage(payload, options));
+  private boolean submitWithFuture(
+      byte[] payload, SendOptions options, CompletableFuture<Completion> future) {
+    return sender.completions.sendWithFuture(future, id -> submitMessage(payload, options, id));
   }
 
-  /** Calls {@code submit} until its result is not null. */
-  private <T> T waitForSpace(Supplier<T> submit, SendOptions options, Deadline deadline)
+  /** Calls {@code submit} until it returns true. */
+  private void waitForSpace(BooleanSupplier submit, SendOptions options, Deadline deadline)
       throws InterruptedException {
     Threads.checkInterrupt();
     boolean isCallback = sender.callbacks.isCurrent();
-    T result = waiterCount.get() == 0 || isCallback ? submit.get() : null;
-    if (result != null) {
-      return result;
+    boolean isAccepted = (waiterCount.get() == 0 || isCallback) && submit.getAsBoolean();
+    if (isAccepted) {
+      return;
     }
     if (isCallback) {
       throw new PullwireException(ErrorCode.WOULD_BLOCK,
@@ -132,13 +145,13 @@ public abstract class Destination {
       // Reserved tags get space in their own order, which the queue could contradict.
       if (sender.handle.call(ignored -> Native.reserveTag(connection, options.tag()))) {
         try {
-          result = retryUntilAccepted(submit, deadline);
+          isAccepted = retryUntilAccepted(submit, deadline);
         } finally {
           releaseTag(connection, options.tag());
         }
       } else if (queue.tryLock(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {
         try {
-          result = retryUntilAccepted(submit, deadline);
+          isAccepted = retryUntilAccepted(submit, deadline);
         } finally {
           queue.unlock();
         }
@@ -146,28 +159,29 @@ public abstract class Destination {
     } finally {
       waiterCount.decrementAndGet();
     }
-    if (result == null) {
+    if (!isAccepted) {
       throw new PullwireException(ErrorCode.TIMEOUT, "timed out: the send buffer is full");
     }
-    return result;
   }
 
   private void releaseTag(long connection, long tag) {
-    try {
-      sender.handle.run(ignored -> Native.releaseTag(connection, tag));
-    } catch (PullwireException closed) {
-      // A freed sender has no reservations, and the caller must still get its result.
-      return;
+    // A freed sender has no reservations, and the caller must still get its result.
+    if (sender.handle.tryAcquire()) {
+      try {
+        Native.releaseTag(connection, tag);
+      } finally {
+        sender.handle.release();
+      }
     }
   }
 
-  private <T> T retryUntilAccepted(Supplier<T> submit, Deadline deadline)
+  private boolean retryUntilAccepted(BooleanSupplier submit, Deadline deadline)
       throws InterruptedException {
     while (true) {
       long writableCount = sender.progress.getWritableCount();
-      T result = submit.get();
-      if (result != null || deadline.hasPassed()) {
-        return result;
+      boolean isAccepted = submit.getAsBoolean();
+      if (isAccepted || deadline.hasPassed()) {
+        return isAccepted;
       }
       sender.progress.waitUntilWritable(writableCount, deadline);
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -17,6 +18,7 @@ final class EventDispatcher {
   private final List<Event> unhandledReports = new ArrayList<>();
   /** Keeps a slow handler from accumulating equal WRITABLE events. */
   private final Set<Event> queuedWritableEvents = new HashSet<>();
+  private final CompletableFuture<Void> closing = new CompletableFuture<>();
   /** Whether the native context may have events that are not queued yet. */
   private boolean hasFailedPoll;
 
@@ -37,12 +39,30 @@ final class EventDispatcher {
     hasFailedPoll = true;
     List<Event> events = RecordDecoder.decodeSequence(Event.class, poll.get());
     observer.accept(events);
-    events.forEach(this::dispatchEvent);
+    events.forEach(this::queueEvent);
     Native.forgetEvents(context);
     hasFailedPoll = false;
   }
 
-  synchronized void dispatchEvent(Event event) {
+  /**
+   * Takes an event from a consumer's thread. That thread waits for the handler of a report, because
+   * the handler's acknowledgement would cover the next report before this class has it.
+   */
+  void dispatchEvent(Event event) {
+    queueEvent(event);
+    if (handler != null && event.kind().isReport()) {
+      CompletableFuture<Void> handled = new CompletableFuture<>();
+      callbacks.post(() -> handled.complete(null));
+      CompletableFuture.anyOf(handled, closing).join();
+    }
+  }
+
+  /** Ends the waits of {@link #dispatchEvent}, so that a blocked handler delays no drain. */
+  void markClosing() {
+    closing.complete(null);
+  }
+
+  private synchronized void queueEvent(Event event) {
     if (handler == null || event.kind() == EventKind.STORED
         || queuedWritableEvents.contains(event)) {
       return;

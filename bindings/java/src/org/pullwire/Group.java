@@ -44,8 +44,9 @@ public final class Group extends Destination {
   }
 
   @Override
-  byte[] sendNatively(byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions) {
-    return Native.sendOnGroup(pointer, payload, tag, hasKey, key, rareOptions);
+  boolean sendNatively(
+      byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions, MessageId id) {
+    return Native.sendOnGroup(pointer, payload, tag, hasKey, key, rareOptions, id);
   }
 
   @Override

@@ -1,13 +1,14 @@
 package org.pullwire;
 
 import java.util.concurrent.locks.ReadWriteLock;
-import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 
 /** The pointer to a native endpoint. It is freed only when no call uses it. */
 final class Handle {
-  private final ReadWriteLock lock = new ReentrantReadWriteLock();
+  /** A ReentrantReadWriteLock allocates after it has counted a reader, so a full heap leaks one. */
+  private final ReadWriteLock lock = new StampedLock().asReadWriteLock();
   private final String description;
   private final long pointer;
   private volatile boolean isRetired;
@@ -19,14 +20,22 @@ final class Handle {
 
   /** Returns the pointer, which stays valid until this thread calls {@link #release}. */
   long acquire() {
+    if (!tryAcquire()) {
+      throw createClosedError();
+    }
+    return pointer;
+  }
+
+  /** Like {@link #acquire}, but returns false once the handle is retired. */
+  boolean tryAcquire() {
     // Only `retire` takes the write lock. A callback must not wait for it.
     if (lock.readLock().tryLock()) {
       if (!isRetired) {
-        return pointer;
+        return true;
       }
       release();
     }
-    throw createClosedError();
+    return false;
   }
 
   void release() {

@@ -25,6 +25,7 @@ public final class JdbcConsumer extends ReceivingEndpoint {
 
   @Override
   void drain(long timeoutNanoseconds) {
+    events.markClosing();
     handle.run(receiver -> Native.closeConsumer(pointer, timeoutNanoseconds));
   }
 

@@ -64,7 +64,7 @@ final class Native {
   static native byte[] readOutbox(long sender, byte[] name, long firstSequence);
   static native void removeFromOutbox(long sender, byte[] name, long endSequence, long timeout);
   static native void cancelMessage(long sender, long[] id, long timeout);
-  static native void abortUnstoredMessage(long sender, long[] id);
+  static native void abortUnstoredMessage(long sender, long highBits, long lowBits, long sequence);
   static native int getSenderDescriptor(long sender);
   static native byte[] pollSenderEvents(long sender, long context);
   static native void acknowledgeReports(long sender);
@@ -80,16 +80,16 @@ final class Native {
   static native long beginGroupFlush(long group);
   static native boolean pollFlush(long flush);
   static native void freeFlush(long flush);
-  static native byte[] sendOnConnection(
-      long connection, byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions);
+  static native boolean sendOnConnection(long connection, byte[] payload, long tag, boolean hasKey,
+      long key, byte[] rareOptions, Object id);
   static native boolean reserveTag(long connection, long tag);
   static native void releaseTag(long connection, long tag);
   static native void announceMessage(long connection, long size, long delay);
   static native void setInputBacklog(long connection, long messageCount, long byteCount, long age);
   static native int getConnectionIndex(long connection);
   static native byte[] getRecoveredState(long connection);
-  static native byte[] sendOnGroup(
-      long group, byte[] payload, long tag, boolean hasKey, long key, byte[] rareOptions);
+  static native boolean sendOnGroup(long group, byte[] payload, long tag, boolean hasKey, long key,
+      byte[] rareOptions, Object id);
   static native long getGroupConnection(long group, long index);
   static native long[] getLastStoredTag(long group);
   static native long[] getLastHighPriorityTag(long group);

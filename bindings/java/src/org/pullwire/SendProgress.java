@@ -16,6 +16,7 @@ final class SendProgress {
   private final Map<StreamId, Long> storedEnds = new HashMap<>();
   private volatile long writableCount;
   private volatile boolean isClosed;
+  private volatile long failedPollCount;
 
   /** Also wakes the threads that wait in {@link #waitForOutput}. */
   synchronized void applyEvents(List<Event> events) {
@@ -35,6 +36,11 @@ final class SendProgress {
     notifyAll();
   }
 
+  synchronized void countFailedPoll() {
+    failedPollCount++;
+    notifyAll();
+  }
+
   boolean isClosed() {
     return isClosed;
   }
@@ -50,11 +56,22 @@ final class SendProgress {
   }
 
   boolean waitUntilStored(MessageId id, Deadline deadline) throws InterruptedException {
-    return waitUntil(() -> storedEnds.getOrDefault(id.streamId(), 0L) > id.sequence(), deadline);
+    return waitUntil(() -> isStored(id), deadline);
+  }
+
+  /** Like {@link #waitUntilStored}, but also returns false after a poll has failed. */
+  boolean waitUntilStoredOrPollFails(MessageId id, Deadline deadline) throws InterruptedException {
+    long count = failedPollCount;
+    return waitUntil(() -> isStored(id) || failedPollCount != count, deadline)
+        && failedPollCount == count;
   }
 
   synchronized void waitForOutput(long timeoutNanoseconds) throws InterruptedException {
     TimeUnit.NANOSECONDS.timedWait(this, timeoutNanoseconds);
+  }
+
+  private boolean isStored(MessageId id) {
+    return storedEnds.getOrDefault(id.streamId(), 0L) > id.sequence();
   }
 
   private synchronized boolean waitUntil(BooleanSupplier condition, Deadline deadline)

@@ -82,10 +82,9 @@ public final class Sender extends Endpoint {
     flushMessages(Native::beginSenderFlush, timeout);
   }
 
-  /** Acknowledges the rollback reports that the event handler has got. */
+  /** Acknowledges the reports that the event handler has got. */
   public void acknowledgeReports() {
-    events.acknowledgeHandledReports(report -> report.kind() != EventKind.STORAGE_DAMAGED,
-        () -> handle.run(Native::acknowledgeReports));
+    events.acknowledgeHandledReports(report -> true, () -> handle.run(Native::acknowledgeReports));
   }
 
   /** Returns the connection names that the outbox had entries for when it was opened. */
@@ -138,7 +137,7 @@ public final class Sender extends Endpoint {
   /** Returns once the message is synced, or throws once it is certain that it is not sent. */
   void waitForSync(MessageId id, Deadline deadline) throws InterruptedException {
     try {
-      if (isDurable && !progress.waitUntilStored(id, deadline)) {
+      if (isDurable && !waitUntilStored(id, deadline)) {
         abortUnstoredMessage(id);
       }
     } catch (InterruptedException interruption) {
@@ -155,9 +154,24 @@ public final class Sender extends Endpoint {
     }
   }
 
-  /** Returns normally if the message is synced after all. */
+  /** A full heap ends the wait like a timeout, so that the native abort decides the result. */
+  private boolean waitUntilStored(MessageId id, Deadline deadline) throws InterruptedException {
+    try {
+      return progress.waitUntilStoredOrPollFails(id, deadline);
+    } catch (OutOfMemoryError | BootstrapMethodError | InternalError error) {
+      return false;
+    }
+  }
+
+  /** Returns normally, without an allocation, if the message is synced after all. */
   private void abortUnstoredMessage(MessageId id) {
-    handle.run(sender -> Native.abortUnstoredMessage(sender, id.toWords()));
+    long sender = handle.acquire();
+    try {
+      Native.abortUnstoredMessage(
+          sender, id.streamId().highBits(), id.streamId().lowBits(), id.sequence());
+    } finally {
+      handle.release();
+    }
   }
 
   void flushMessages(LongUnaryOperator beginFlush, Duration timeout) throws InterruptedException {
@@ -226,7 +240,13 @@ public final class Sender extends Endpoint {
     Threads.repeatUntil(progress::isClosed, "cannot poll the sender", () -> {
       // If the close frees the descriptor meanwhile, this wait only ends early or late.
       Native.waitUntilReadable(descriptor, POLL_TIMEOUT_MILLISECONDS);
-      int completionCount = pollOutput();
+      int completionCount;
+      try {
+        completionCount = pollOutput();
+      } catch (Throwable failure) {
+        progress.countFailedPoll();
+        throw failure;
+      }
       // The syncs of a directory already batch its completions, and `send` waits for this thread.
       if (!isDurable) {
         pacer.pauseIfBusy(completionCount);
