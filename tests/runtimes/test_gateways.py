@@ -34,7 +34,7 @@ class GatewayCase(CommandCase):
                 self.payloads.append(bytes(message.payload))
                 message.reject(1, "") if message.payload == b"1 invalid" else message.consume()
 
-    def run_gateway(self, content: bytes, redirection: str = "", fails: bool = False) -> Process:
+    def run_gateway(self, content: bytes, status: int = 0, redirection: str = "") -> Process:
         self.write_file("input", content)
         gateway = self.start_gateway(f"<input {redirection}")
 
@@ -43,7 +43,7 @@ class GatewayCase(CommandCase):
             return gateway.child.poll() is not None
 
         wait_until(has_ended)
-        self.assertEqual(gateway.child.wait(TIMEOUT) != 0, fails, gateway.read_errors())
+        self.assertEqual(gateway.child.wait(TIMEOUT), status, gateway.read_errors())
         return gateway
 
     def read_inbox(self) -> list[bytes]:
@@ -100,8 +100,10 @@ class GatewayCase(CommandCase):
 
     def test_an_outcome_that_was_not_printed_comes_again(self) -> None:
         self.open_receiver()
-        self.run_gateway(b"1 invalid\n", ">/dev/full", fails=True)
-        self.assertEqual(self.run_gateway(b"1 invalid\n").read_output(), "1 rejected\n")
+        self.assertIn(
+            "cannot write", self.run_gateway(b"1 invalid\n", 1, ">/dev/full").read_errors()
+        )
+        self.assertEqual(self.run_gateway(b"1 invalid\n", 1).read_output(), "1 rejected\n")
         self.assertEqual(self.run_gateway(b"1 invalid\n").read_output(), "")
 
     def test_a_missing_segment_is_reported(self) -> None:
@@ -112,7 +114,7 @@ class GatewayCase(CommandCase):
         gateway.kill()
         min(self.directory.glob("outbox/*.segment")).unlink()
         self.open_receiver()
-        gateway = self.run_gateway(content)
+        gateway = self.run_gateway(content, 1)
         self.assertIn("storage_damaged", gateway.read_errors())
         self.assertIn(len(self.payloads), range(1, 600))
         self.assertEqual(gateway.read_output().count(" delivered"), len(self.payloads))
@@ -122,24 +124,41 @@ class GatewayCase(CommandCase):
         self.run_gateway(b"1 a\n")
         self.receiver.close(TIMEOUT)
         self.open_receiver(self.directory / "empty")
-        # The gateway acknowledges no report, so each start gets it.
-        for _ in range(2):
-            gateway = self.start_gateway()
-            gateway.wait_for_error("receipts_lost")
-            self.assertEqual(gateway.wait_for_exit(), 0, gateway.read_errors())
+        gateway = self.start_gateway()
+        gateway.wait_for_error("receipts_lost")
+        self.assertEqual(gateway.wait_for_exit(), 1, gateway.read_errors())
+
+    def test_a_report_that_was_not_printed_comes_again(self) -> None:
+        self.open_receiver(self.directory / "receipts")
+        self.run_gateway(b"1 a\n")
+        self.receiver.close(TIMEOUT)
+        self.open_receiver()
+        self.run_gateway(b"1 a\n1 b\n", 1, "2>/dev/full")
+        self.assertIn("receipts_lost", self.run_gateway(b"1 a\n1 b\n1 c\n", 1).read_errors())
+
+    def test_a_read_error_is_reported(self) -> None:
+        self.open_receiver()
+        self.assertIn("line 1 was not sent", self.run_gateway(b"", 1, "0>/dev/null").read_errors())
+
+    def test_a_line_without_an_account_is_named(self) -> None:
+        self.open_receiver()
+        gateway = self.run_gateway(b"1 a\npay\n1 c\n", 1)
+        self.assertIn("line 2 was not sent", gateway.read_errors())
+        self.assertEqual(gateway.read_output(), "1 delivered\n")
 
     def test_an_unterminated_line_is_left_for_the_next_run(self) -> None:
         self.open_receiver()
-        self.assertEqual(self.run_gateway(b"1 pay 100\n1 pay 25").read_output(), "1 delivered\n")
+        gateway = self.run_gateway(b"1 pay 100\n1 pay 25", 1)
+        self.assertEqual(gateway.read_output(), "1 delivered\n")
+        self.assertIn("line 2 was not sent: it does not end with a newline", gateway.read_errors())
         self.run_gateway(b"1 pay 100\n1 pay 250000\n")
         self.assertEqual(self.payloads, [b"1 pay 100", b"1 pay 250000"])
 
     def test_a_line_may_have_the_maximum_message_size(self) -> None:
         self.open_receiver()
         line = b"1 ".ljust(4 << 20, b"x")
-        gateway = self.run_gateway(line + b"\n1 b\n" + line + b"x\n1 d\n", fails=True)
-        self.assertIn("max_message_size", gateway.read_errors())
-        self.run_gateway(line + b"\n1 b\n")
+        gateway = self.run_gateway(line + b"\n1 b\n" + line + b"x\n1 d\n", 1)
+        self.assertRegex(gateway.read_errors(), "line 3 was not sent: .*max_message_size")
         self.assertEqual([len(payload) for payload in self.payloads], [len(line), 3])
 
 
