@@ -13,12 +13,23 @@ bool RevertOracle::has_receipt(const MessageHistory& message, const HandOver& ha
   return verdict && message.given_verdicts.contains(*verdict);
 }
 
+bool RevertOracle::has_lost_attaches(const MessageHistory& message) const {
+  return stores_[message.aggregator]->get_rollback_time().has_value();
+}
+
 void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token,
-                                    bool is_flagged) {
+                                    bool is_flagged, bool is_fenced) {
+  const bool is_unflagged = !is_flagged && !is_fenced;
   const MessageHistory& message = log_.messages[tag];
   std::vector<HandOver>& hand_overs = hand_overs_[tag];
   for (const HandOver& earlier : hand_overs) {
-    if (earlier.id == id || !log_.reverted_senders.contains(message.sender)) {
+    if (!log_.reverted_senders.contains(message.sender)) {
+      continue;
+    }
+    if (earlier.id == id) {
+      if (is_unflagged && earlier.is_unflagged && !has_lost_attaches(message)) {
+        report_violation(tag, "a second hand-over is not flagged");
+      }
       continue;
     }
     const bool is_held = message.given_verdicts.empty() &&
@@ -42,7 +53,7 @@ void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId
       report_violation(tag, "a repeat under a new id is not flagged");
     }
   }
-  hand_overs.push_back({id, owner_token});
+  hand_overs.push_back({id, owner_token, is_unflagged});
 }
 
 bool RevertOracle::has_other_history(std::uint32_t sender, Tag tag) const {
@@ -81,11 +92,11 @@ void RevertOracle::check_no_effect(Tag tag, bool is_ended_by_close, bool is_tran
     return;
   }
   for (const HandOver& hand_over : hand_overs_[tag]) {
-    // Only a receipt or the same owner tells the sender of what its discarded run has transmitted,
+    // Only the store or the receiver tells the sender of what its discarded run has transmitted,
     // and a close waits for neither. See journal/stream-moves.md.
     const bool is_stored = has_receipt(message, hand_over);
-    const bool has_record =
-        is_stored || stores_[message.aggregator]->is_current_token(hand_over.owner_token);
+    const bool has_record = is_stored || !has_lost_attaches(message) ||
+                            stores_[message.aggregator]->is_current_token(hand_over.owner_token);
     const bool is_unrecorded =
         message.accept_time <= rollback_time_ && (is_ended_by_close || !has_record);
     if ((is_stored || !is_transactional) && !is_unrecorded) {

@@ -22,7 +22,8 @@ class RevertOracle {
     }
   }
   /// Takes the hand-overs of all senders, and checks those of the reverted ones.
-  void record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token, bool is_flagged);
+  void record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token, bool is_flagged,
+                        bool is_fenced);
   void check_outcome(std::uint32_t sender, const Completion::Data& completion,
                      bool is_ended_by_close, bool is_transactional);
 
@@ -30,6 +31,8 @@ class RevertOracle {
   struct HandOver {
     MessageId id;
     UniqueId owner_token;
+    /// Not set for a hand-over whose claim would fail.
+    bool is_unflagged = false;
   };
 
   /// Returns whether the store has the verdict that an application gave after `hand_over`.
@@ -44,6 +47,8 @@ class RevertOracle {
   bool follows_divergence(const MessageHistory& message) const;
   /// Returns whether another copy of the outbox can have attached while `message` was moving.
   bool may_have_contested_move(std::uint32_t sender, const MessageHistory& message) const;
+  /// Whether the store may have lost its record of an attach of the discarded run.
+  bool has_lost_attaches(const MessageHistory& message) const;
   void check_no_effect(Tag tag, bool is_ended_by_close, bool is_transactional);
   void report_violation(Tag tag, std::string_view problem);
 

@@ -8,19 +8,36 @@ namespace {
 class MixedReceiversTest : public RevertTest {
  protected:
   /// The receiver is killed while its application holds the message, and starts again with
-  /// transactions. Returns the outcome of a cancellation in between.
-  Outcome cancel_held_message(std::uint64_t tag) {
+  /// transactions, on `image` if there is one. Returns the outcome of a cancellation in between.
+  Outcome cancel_held_message(std::uint64_t tag, const std::optional<lab::DiskImage>& image = {}) {
     original_.is_holding = true;
     original_.send_messages(tag, 1);
     run_for(5s);
     EXPECT_EQ(original_.held.size(), 1U);
     original_.receiver.kill_process();
+    if (image) {
+      original_.receiver.get_disk().restore_snapshot(*image);
+    }
     original_.receiver.access_traits().is_transactional = true;
     original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
         original_.sender.read_clock(), original_.ids.at(tag).sequence);
     EXPECT_TRUE(original_.receiver.start_process());
-    run_for(10s);
+    run_for(20s);
     return original_.outcomes.at(tag);
+  }
+
+  void replace_receiver(bool is_transactional) {
+    original_.receiver.kill_process();
+    original_.receiver.access_traits().is_transactional = is_transactional;
+    ASSERT_TRUE(original_.receiver.start_process());
+  }
+
+  /// Returns a backup in which the current stream has had only a transactional owner.
+  lab::DiskImage back_up_transactional_stream() {
+    replace_receiver(true);
+    restart_sender();
+    run_for(2s);
+    return original_.receiver.get_disk().take_snapshot();
   }
 };
 
@@ -28,6 +45,29 @@ TEST_P(MixedReceiversTest, CancellationIsUnknownOnlyInAStreamThatHadANontransact
   EXPECT_EQ(cancel_held_message(11), Outcome::unknown);
   restart_sender();
   EXPECT_EQ(cancel_held_message(12), Outcome::not_delivered);
+}
+
+TEST_P(MixedReceiversTest, NewStoreProvesNothingAboutTheFormerOne) {
+  back_up_transactional_stream();
+  EXPECT_EQ(cancel_held_message(11, lab::DiskImage()), Outcome::unknown);
+  restart_sender();
+  EXPECT_EQ(cancel_held_message(12), Outcome::not_delivered);
+}
+
+TEST_P(MixedReceiversTest, RestoreThatRemovesAnOwnerProvesNothing) {
+  const lab::DiskImage backup = back_up_transactional_stream();
+  replace_receiver(false);
+  EXPECT_EQ(cancel_held_message(11, backup), Outcome::unknown);
+}
+
+TEST_P(MixedReceiversTest, RestoreThatRemovesAStreamOfTheSameOwnerProvesNothing) {
+  const lab::DiskImage backup = original_.receiver.get_disk().take_snapshot();
+  restart_sender();
+  EXPECT_EQ(cancel_held_message(11, backup), Outcome::unknown);
+}
+
+TEST_P(MixedReceiversTest, RestoreWithinATransactionalOwnershipKeepsTheProof) {
+  EXPECT_EQ(cancel_held_message(11, back_up_transactional_stream()), Outcome::not_delivered);
 }
 
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedReceiversTest, testing::Values(true));

@@ -73,6 +73,7 @@ AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionReco
       limit_fingerprint_ranges(reply.fingerprints, kMaxFingerprintRangeCount, request.confirmed);
   if (const auto& succession = record.get_attach_state().succession) {
     reply.drained_sequences = succession->drained_sequences;
+    reply.follows_unanswered_attach = succession->follows_unanswered_attach;
     reply.exclusive_time = now - succession->exclusive_since.value_or(now);
   }
   return reply;
@@ -263,7 +264,8 @@ AttachState::Succession AttachQueue::make_succession(const AttachRequest& reques
     return token && first_token_ &&
            std::ranges::equal(get_token_suffix(*token), get_token_suffix(*first_token_));
   };
-  AttachState::Succession succession{request.owner_token};
+  AttachState::Succession succession{.owner_token = request.owner_token,
+                                     .follows_unanswered_attach = result.follows_unanswered_attach};
   if (has_no_copy || (is_exclusive && is_own_token(request.owner_token))) {
     succession.drained_sequences = std::move(result.drained_sequences);
   }

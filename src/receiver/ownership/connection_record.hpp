@@ -32,6 +32,7 @@ struct AttachState {
     std::optional<UniqueId> owner_token;
     std::optional<IntervalSet> drained_sequences;
     std::optional<Instant> exclusive_since;
+    bool follows_unanswered_attach = false;
   };
   std::optional<Succession> succession;
   /// Since when the attached instance has been asked to answer, because another one attaches.

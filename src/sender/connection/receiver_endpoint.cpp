@@ -128,6 +128,14 @@ void ReceiverEndpoint::remove_attachment(Instant now, Attachment& attachment, co
   }
 }
 
+void ReceiverEndpoint::record_detach(const Attachment& attachment) const {
+  if (attachment.connection != nullptr) {
+    const bool is_silent = attachment.was_unanswered || session_->get_silence_start() != kNever ||
+                           reset_detector_.is_session_reset(*session_);
+    attachment.history->record_detach(is_silent ? receive_time_ : Instant::min());
+  }
+}
+
 void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const Error& error) {
   if (handshake_ && handshake_->attachment == &attachment) {
     if (handshake_->client->can_resume(now)) {
@@ -136,6 +144,7 @@ void ReceiverEndpoint::end_attachment(Instant now, Attachment& attachment, const
     }
     handshake_.reset();
   } else if (session_ && attachment.id) {
+    record_detach(attachment);
     session_->get_connections().remove_connection(*attachment.id, error);
   }
   attachment.connection = nullptr;
@@ -155,6 +164,9 @@ bool ReceiverEndpoint::has_attached_connection() const {
 
 void ReceiverEndpoint::end_session(Instant now, const Error& error) {
   const Instant lease_time = session_->get_lease_time();
+  for (const Attachment* attachment : attachments_) {
+    record_detach(*attachment);
+  }
   session_.reset();
   receive_time_ = Instant::min();
   store_monitor_ = {};

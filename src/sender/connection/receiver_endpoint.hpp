@@ -97,6 +97,8 @@ class ReceiverEndpoint {
   /// A session that no other connection uses ends, so that a handshake can find another address.
   void handle_refusal(Instant now, Attachment& attachment, const Error& error);
   void end_attachment(Instant now, Attachment& attachment, const Error& error);
+  /// Requires a session. See AttachHistory::record_detach.
+  void record_detach(const Attachment& attachment) const;
   void end_session(Instant now, const Error& error);
 
   /// Sends the requests that are due in the session. Returns when it should next be called.

@@ -30,11 +30,15 @@ enum class StateType : std::uint64_t {
   move = 31,
   former_store_end = 32,
   missing_tag = 33,
+  token_attach = 34,
   withheld_tags = 40,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
 constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
+
+/// After this many starts without a reply, a store may take its own last attach for another copy's.
+constexpr std::size_t kMaxTokenAttachCount = 64;
 
 /// Bounds the `later_tags` of one stream in an event to 8 MiB.
 constexpr std::size_t kMaxReportedTagCount = std::size_t{1} << 20U;
@@ -136,6 +140,11 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
   if (flags_resubmissions()) {
     ledger_.flag_tags_through(state_.tag_ceiling);
   }
+  if (state_.owner_token) {
+    state_.token_attaches.push_back({context_.instance_id});
+    keep_last_elements(state_.token_attaches, kMaxTokenAttachCount);
+    store_state(now);
+  }
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
     report_outbox_behind();
   }
@@ -148,6 +157,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
     switch (type) {
       case StateType::owner_token:
         state.owner_token = value.read_fixed<UniqueId>();
+        break;
+      case StateType::token_attach:
+        state.token_attaches.push_back(read_instance_attach(value));
         break;
       case StateType::acknowledged_loss_id:
         state.acknowledged_loss_id = value.read_fixed<UniqueId>();
@@ -216,6 +228,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
 std::vector<std::byte> AttachHistory::encode_state() const {
   ParameterWriter<StateType> writer;
   writer.add_parameter(StateType::owner_token, state_.owner_token);
+  for (const InstanceAttach& attach : state_.token_attaches) {
+    writer.add_parameter(StateType::token_attach, encode_instance_attach(attach));
+  }
   writer.add_parameter(StateType::acknowledged_loss_id, state_.acknowledged_loss_id);
   if (state_.outbox_behind) {
     writer.add_parameter(StateType::outbox_behind, encode_rollback_report(*state_.outbox_behind));
@@ -358,17 +373,19 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .is_group_assumed = is_group_assumed_,
                         .instance_id = context_.instance_id,
                         .attach_number = ++attach_number_,
-                        .is_first_attach = !has_reply_,
+                        .answered_attach_number = answered_attach_number_,
+                        .is_first_attach = !has_reply(),
                         .has_durable_outbox = context_.is_durable,
                         .is_diagnostic = is_diagnostic,
                         .owner_token = state_.owner_token,
                         .streams = ledger_.list_streams(),
                         .confirmed = ledger_.get_confirmed_sequences(),
-                        .exposed_sequence = ledger_.get_exposed_sequence(),
+                        .exposed_sequence = std::max(ledger_.get_exposed_sequence(), detached_end_),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
   state_.listed_streams.extend_request(request);
   request.verdicts = state_.verdicts;
+  request.token_attaches = state_.token_attaches;
   std::erase_if(state_.moves, [&](const PendingMove& pending) {
     return pending.end_sequence <= ledger_.get_progress().completed_sequence;
   });
@@ -391,6 +408,17 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
   return request;
 }
 
+void AttachHistory::record_detach(Instant last_answer_time) {
+  detached_end_ = ledger_.get_progress().next_sequence;
+  last_answer_time_ = std::max(last_answer_time_, last_answer_time);
+}
+
+void AttachHistory::handle_close() {
+  if (!context_.is_durable && last_answer_time_ != Instant::min()) {
+    ledger_.flag_stored_messages(last_answer_time_);
+  }
+}
+
 void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply) {
   if (state_.owner_token == reply.owner_token) {
     return;
@@ -400,6 +428,11 @@ void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply)
     return;
   }
   ledger_.get_queue().end_session(false);
+  // A discarded run may have transmitted these. See `record_detach`.
+  IntervalSet sequences;
+  sequences.insert(
+      {0, reply.follows_unanswered_attach ? ledger_.get_progress().next_sequence : detached_end_});
+  ledger_.flag_sequences(sequences);
   if (context_.is_durable) {
     // A copy of the outbox may have sent whatever is on the disk.
     // A message is older than its time says by as long as the monotonic clock has stood still.
@@ -416,7 +449,9 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   }
   ledger_.set_receiver(now, reply.store_id, reply.max_message_size);
   flag_possible_repeats(now, reply);
-  state_.owner_token = reply.owner_token;
+  if (std::exchange(state_.owner_token, reply.owner_token) != reply.owner_token || !has_reply()) {
+    state_.token_attaches = {{request_.instance_id, request_.attach_number}};
+  }
   state_.is_report_stored |= request_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
   state_.own_streams.record_request(request_);
@@ -429,7 +464,8 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
       add_verdict(range.sequences, Verdict::forgotten);
     }
   }
-  has_reply_ = true;
+  answered_attach_number_ = request_.attach_number;
+  last_answer_time_ = Instant::min();
   if (!reply.group_connections.empty()) {
     group_connections_ = reply.group_connections;
   }
@@ -449,7 +485,7 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
 }
 
 void AttachHistory::apply_probe_reply(const AttachReply& reply) {
-  has_reply_ = true;
+  answered_attach_number_ = request_.attach_number;
   std::optional<std::uint64_t> max_tag = std::max(reply.unlisted_tag, reply.max_handed_tag);
   bool is_behind = max_tag > ledger_.get_recovered_state().last_stored_tag;
   for (const StreamPosition& position : reply.positions) {

@@ -31,6 +31,14 @@ class AttachHistory {
   /// For a tag probe, whose ledger has no earlier stream. Sets `get_missing_tag`, and stores
   /// nothing.
   void apply_probe_reply(const AttachReply& reply);
+  /// The connection can transmit nothing without a further attach. If its receiver has fallen
+  /// silent, `last_answer_time` is when it last answered, and otherwise `Instant::min()`.
+  ///
+  /// The sender cannot tell this from a revert of its memory, after which the discarded run has
+  /// transmitted any of its messages. Only that receiver, or its drain, can rule it out.
+  void record_detach(Instant last_answer_time);
+  /// Flags the messages that were waiting for a receiver which then fell silent.
+  void handle_close();
   /// Call it before the ledger gets `runs`, so that no outcome is synced without its verdict.
   void record_verdicts(Instant now, std::span<const OutcomeRun> runs);
   /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
@@ -67,10 +75,10 @@ class AttachHistory {
   }
   /// Returns one past the last message that a receiver with an earlier store may have had.
   std::uint64_t get_former_store_end() const { return state_.former_store_end; }
-  bool has_reply() const { return has_reply_; }
+  bool has_reply() const { return answered_attach_number_ != 0; }
   /// Makes the next attach a first one, whose reply is checked for `outbox_behind`. Requires that
   /// the outbox has synced every outcome by then.
-  void restart_attaches() { has_reply_ = false; }
+  void restart_attaches() { answered_attach_number_ = 0; }
   std::uint64_t get_attach_number() const { return attach_number_; }
   void skip_attach_numbers(std::uint64_t count) { attach_number_ += count; }
 
@@ -125,6 +133,8 @@ class AttachHistory {
  private:
   struct State {
     std::optional<UniqueId> owner_token;
+    /// As in AttachRequest.
+    std::vector<InstanceAttach> token_attaches;
     std::optional<UniqueId> acknowledged_loss_id;
     /// The latest one, whether the receipt store has it, and whether it was acknowledged.
     std::optional<RollbackReport> outbox_behind;
@@ -186,7 +196,12 @@ class AttachHistory {
   Instant start_time_;
   std::chrono::system_clock::time_point wall_start_time_;
   std::uint64_t attach_number_ = 0;
-  bool has_reply_ = false;
+  /// As in AttachRequest.
+  std::uint64_t answered_attach_number_ = 0;
+  /// One past the last message that was accepted before the latest detach.
+  std::uint64_t detached_end_ = 0;
+  /// The highest argument of `record_detach` since the latest reply.
+  Instant last_answer_time_ = Instant::min();
   bool has_unsynced_report_ = false;
   IntervalSet abandoned_sequences_;
   /// The latest request that was not a diagnostic.

@@ -10,6 +10,7 @@
 #include "store/receipts/identity_invariants.hpp"
 #include "store/receipts/legacy_receipts.hpp"
 #include "store/receipts/open_streams.hpp"
+#include "store/receipts/receipt_coverage.hpp"
 #include "store/receipts/rollback_reports.hpp"
 #include "store/receipts/stream_replies.hpp"
 #include "store/receipts/verdict_pages.hpp"
@@ -261,12 +262,20 @@ std::size_t count_index_rows(const AttachRequest& request, const AttachRows& row
 Status load_latest_streams(ReceiptTransaction& transaction, RowCache& cache,
                            std::span<const AttachOperation> operations,
                            std::span<AttachRows> rows) {
+  for (std::size_t index = 0; index < operations.size(); ++index) {
+    request_former_connections(cache, operations[index], rows[index]);
+  }
+  // Until its former connection is locked, a stream's row may lack claims and their fingerprints.
+  if (std::ranges::any_of(rows, [](const auto& own) { return !own.former_connections.empty(); })) {
+    if (Status status = cache.load_rows(); !status) {
+      return status;
+    }
+  }
   std::vector<RowRange> ranges;
   std::vector<AttachRows*> readers;
   for (std::size_t index = 0; index < operations.size(); ++index) {
     const AttachOperation& operation = operations[index];
     const std::vector<CachedStream>& listed = rows[index].listed_streams;
-    request_former_connections(cache, operation, rows[index]);
     if (lacks_tag_row(rows[index])) {
       rows[index].migrated_tags = &cache.request_row(make_tag_key({operation.key.sender_name}));
     }
@@ -555,20 +564,41 @@ IntervalSet record_moves(const AttachOperation& operation, const AttachRows& row
   return abandoned;
 }
 
-/// Records the kind of the new owner in the streams that can still have a hand-over, and returns
-/// `AttachResult::had_nontransactional_owner`. Requires that every listed stream has a row.
+/// Returns the row that has the connection's previous attach, or null.
+const ConnectionRow* find_previous_row(const AttachRows& rows) {
+  const auto* row = rows.connection->find_content<ConnectionRow>();
+  for (const FormerConnection& former : rows.former_connections) {
+    row = row != nullptr ? row : former.connection->find_content<ConnectionRow>();
+  }
+  return row;
+}
+
+/// Sets `StreamRow::had_nontransactional_owner` in the streams that can still have a hand-over, and
+/// returns whether one of them has it. Call it before `take_ownership` and `register_streams`.
 bool record_owner_kind(const AttachOperation& operation, const AttachRows& rows) {
+  const AttachRequest& request = operation.request;
+  bool is_unrecorded = has_unrecorded_owner(request, find_previous_row(rows));
+  bool is_previous_marked = false;
   bool had_nontransactional_owner = false;
   for (std::size_t index = 0; index < rows.listed_streams.size(); ++index) {
-    const auto [begin, end] = operation.request.streams[index].sequences;
+    const auto [begin, end] = request.streams[index].sequences;
     const CachedStream& stream = rows.listed_streams[index];
-    if (operation.request.confirmed.find_absent(begin) >= end) {
+    const StreamRow* row = stream.find_row();
+    // Release 0.1.0 stored no outbox name, and no owner.
+    is_unrecorded |= stream.get_index() != 0 && row->outbox_name.empty();
+    // An ownership outlasts a start of its sender, whose stream a restore may have removed.
+    const bool may_have_effect = is_unrecorded || (row == nullptr && is_previous_marked);
+    is_previous_marked = row != nullptr ? row->had_nontransactional_owner : is_previous_marked;
+    if (request.confirmed.find_absent(begin) >= end) {
       continue;
     }
-    if (!operation.is_transactional && !stream.find_row()->had_nontransactional_owner) {
+    const bool was_marked = row != nullptr && row->had_nontransactional_owner;
+    const bool needs_mark =
+        !operation.is_transactional || (may_have_effect && has_exposed_message(request, index));
+    if (needs_mark && !was_marked) {
       stream.cached->change_content<StreamRow>().had_nontransactional_owner = true;
     }
-    had_nontransactional_owner |= stream.find_row()->had_nontransactional_owner;
+    had_nontransactional_owner |= was_marked || needs_mark;
   }
   return had_nontransactional_owner;
 }
@@ -977,6 +1007,8 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
       stored == nullptr && std::ranges::all_of(rows.listed_streams, [](const CachedStream& stream) {
         return stream.cached->version == 0;
       });
+  result.follows_unanswered_attach = follows_unanswered_attach(request, find_previous_row(rows));
+  result.had_nontransactional_owner = record_owner_kind(operation, rows);
   const bool is_latest_owner =
       stored != nullptr && request.owner_token == stored->ownership.owner_token;
   const bool has_positions = needs_positions(request, rows);
@@ -1005,7 +1037,6 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   take_ownership(operation, incarnation, row, result);
   fence_earlier_starts(operation, rows);
   register_streams(operation, rows, is_returning, index_changes);
-  result.had_nontransactional_owner = record_owner_kind(operation, rows);
   update_reports(operation, compare_streams(operation, rows, abandoned, result.outcomes), row,
                  *rows.reports, result);
   for (const PagedVerdicts& verdicts : rows.trimmed_verdicts) {

@@ -155,8 +155,8 @@ struct StreamRow {
   /// Oldest first. None is ever removed, not even by a purge.
   std::vector<RecordedMove> moves;
   std::optional<Checkout> checkout;
-  /// Whether a receiver without transactions has attached with the stream. One of its hand-overs
-  /// may then have had an effect without a receipt.
+  /// Whether a receiver without transactions has attached with the stream, or one of which the
+  /// store has no record. One of its hand-overs may then have had an effect without a receipt here.
   bool had_nontransactional_owner = false;
 
   void add_undecided_sequences(const IntervalSet& sequences) {

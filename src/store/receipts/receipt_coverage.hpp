@@ -1,0 +1,23 @@
+// Decides whether a missing receipt proves that a message had no effect.
+//
+// It does only if every receiver that has had the message was transactional and used this store.
+// The store knows that if it has recorded each attach whose reply the sender has applied.
+#pragma once
+
+#include "store/receipts/store_requests.hpp"
+
+namespace pullwire {
+
+/// Returns whether the sender may have had an owner of a kind that the store does not know, as with
+/// a new or restored store. `previous` is the connection's row before the attach, or null.
+bool has_unrecorded_owner(const AttachRequest& request, const ConnectionRow* previous);
+
+/// Returns whether the attach in `previous` is not the last one whose reply the sender has applied.
+/// The discarded run of a reverted sender may have made it, and transmitted any message.
+bool follows_unanswered_attach(const AttachRequest& request, const ConnectionRow* previous);
+
+/// Returns whether `request.streams[index]` has an unconfirmed message that an earlier owner may
+/// have had.
+bool has_exposed_message(const AttachRequest& request, std::size_t index);
+
+}  // namespace pullwire
