@@ -73,7 +73,8 @@ class Consumer(_native.Consumer):
 
     `apply` gets a batch, in order, and must have no effect outside the transaction. Statements
     refer to their parameters as $1, $2 and so on. After an exception, the batch is split until the
-    failing message is alone, which is then retried while the others commit. `schema` runs once.
+    failing message is alone, which is then retried while the others commit.
+    `schema` runs at every start, so its statements must be repeatable.
     `receiver_options` are those of Receiver, without `receipts`. No callback may call `close`.
     A parameter is None, an int from -2**63 to 2**63 - 1, a float, a str or a bytes-like object.
     Use `Transaction.insert_row` for an INSERT: it lets the rows of a batch share one statement.
