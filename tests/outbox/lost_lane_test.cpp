@@ -65,8 +65,8 @@ class LostLaneTest : public testing::TestWithParam<std::uint64_t> {
       for (const auto& [name, sequence] : std::span(messages_).first(end_tag)) {
         const RecoveredConnection& connection = recovered.connections[name];
         const StreamId stream_id = make_id(name.size());
-        const bool is_named = std::ranges::any_of(
-            connection.damaged_ranges, [&, sequence = sequence](const StreamRange& range) {
+        const bool is_named =
+            std::ranges::any_of(connection.damaged_ranges, [&](const StreamRange& range) {
               return range.stream_id == stream_id && sequence >= range.sequences.begin &&
                      sequence < range.sequences.end;
             });
