@@ -4,9 +4,15 @@
 
 namespace pullwire::sql {
 
+Error make_allocation_error() {
+  return {ErrorCode::storage, "the consumer has no memory for a statement"};
+}
+
 Status call_application(const std::string& name, const std::function<Status()>& callback) {
   try {
     return callback();
+  } catch (const StatementAllocationError&) {
+    return make_allocation_error();
   } catch (const std::exception& exception) {
     return Error{ErrorCode::invalid_argument, name + " threw: " + exception.what()};
   } catch (...) {

@@ -5,6 +5,8 @@
 
 namespace pullwire::sql {
 
+Error make_allocation_error();
+
 /// Runs the application's callback `name`, and returns an exception as an error.
 Status call_application(const std::string& name, const std::function<Status()>& callback);
 /// Runs the application's callback `name`, and logs an exception. Returns whether it returned.

@@ -19,6 +19,14 @@ BatchTransaction::BatchTransaction(WorkerTransaction& rows, Connection& connecti
   std::ignore = connection_.take_statement_error();
 }
 
+void BatchTransaction::catch_failed_allocation(const auto& call) {
+  try {
+    call();
+  } catch (const std::bad_alloc&) {
+    keep_error(make_allocation_error());
+  }
+}
+
 void BatchTransaction::reject(const Message& message, std::uint32_t code, std::string_view reason) {
   // After a failed statement every query fails, so further rejections mean nothing.
   if (const auto index = find_index(message); index && (!error_ || rejections_.empty())) {
@@ -157,13 +165,15 @@ void BatchTransaction::call_apply(const ApplyFunction& apply) {
 
 void BatchTransaction::queue_statement(std::string_view text, Row parameters) {
   has_other_statements_ = true;
-  inserts_.flush_rows();
-  append_statement({std::string(text), std::move(parameters)});
+  catch_failed_allocation([&] {
+    inserts_.flush_rows();
+    append_statement({std::string(text), std::move(parameters)});
+  });
 }
 
 void BatchTransaction::queue_insert(std::string_view text, Row parameters) {
   if (connection_.has_array_parameters()) {
-    inserts_.add_row(text, std::move(parameters));
+    catch_failed_allocation([&] { inserts_.add_row(text, std::move(parameters)); });
   } else {
     queue_statement(text, std::move(parameters));
   }
@@ -181,13 +191,15 @@ void BatchTransaction::append_statement(Statement statement) {
 }
 
 Result<std::vector<Row>> BatchTransaction::run_statements() {
-  inserts_.flush_rows();
-  if (error_) {
-    return *error_;
-  }
-  auto rows = rows_.run_statements();
-  keep_statement_error(rows ? Status() : rows.error());
-  return rows;
+  Result<std::vector<Row>> rows = std::vector<Row>();
+  catch_failed_allocation([&] {
+    inserts_.flush_rows();
+    if (!error_) {
+      rows = rows_.run_statements();
+      keep_statement_error(rows ? Status() : rows.error());
+    }
+  });
+  return error_ ? *error_ : std::move(rows);
 }
 
 void BatchTransaction::keep_statement_error(const Status& status) {

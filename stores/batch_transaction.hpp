@@ -56,6 +56,8 @@ class BatchTransaction final : public Transaction {
   /// Queues a statement of the application, without flushing `inserts_`.
   void append_statement(Statement statement);
   Result<std::vector<Row>> run_statements() override;
+  /// A lack of memory in `call` fails the transaction, and is no fault of a message.
+  void catch_failed_allocation(const auto& call);
   void keep_statement_error(const Status& status);
   std::optional<std::size_t> find_index(const Message& message);
   /// Keeps the first error, unless only a later one says that the message is not at fault.

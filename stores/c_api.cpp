@@ -96,7 +96,7 @@ ConsumerOptions convert_options(const pullwire_consumer_options& source, bool ha
         return source.apply(source.context, &handle, converted.data(), converted.size());
       });
       if (handle.failure == PULLWIRE_OUT_OF_MEMORY) {
-        throw std::bad_alloc();
+        throw sql::StatementAllocationError();
       }
       if (status && handle.failure != PULLWIRE_OK) {
         status =

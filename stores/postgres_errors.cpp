@@ -88,7 +88,9 @@ bool is_value_error_in_database_class(const ErrorReport& report) {
   const bool is_too_large =
       state == kStackDepthExceeded ||
       (state == kLimitExceeded && std::ranges::count(kValueSizeFiles, file) != 0);
-  return is_unsupported_number || is_refused_by_policy || is_too_large ||
+  // A driver that puts values into the query's text has ended it with a NUL character.
+  const bool has_nul = state == "08P01" && report.source_function == "pq_getmsgend";
+  return is_unsupported_number || has_nul || is_refused_by_policy || is_too_large ||
          std::ranges::count(kValueParserFiles, file) != 0;
 }
 

@@ -19,8 +19,9 @@ constexpr std::string_view kUnknownStatementName = "26000";
 /// The server converts a literal when it prepares the statement, with the time and the settings of
 /// that moment. This also finds the quotes in names and comments.
 bool may_have_literal(const std::string& text) {
-  for (std::size_t index = 0; (index = text.find_first_of("'$", index)) != std::string::npos;) {
-    if (text[index++] == '\'' || text[index] < '0' || text[index] > '9') {
+  for (std::size_t index = text.find_first_of("'$"); index != std::string::npos;
+       index = text.find_first_of("'$", index + 1)) {
+    if (text[index] == '\'' || text[index + 1] < '0' || text[index + 1] > '9') {
       return true;
     }
   }

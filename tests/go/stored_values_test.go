@@ -97,3 +97,16 @@ func TestOtherClientsOfATransactionPoolerGetNoTimeout(t *testing.T) {
 		}
 	})
 }
+
+func TestATextWithANulIsRejectedBehindATransactionPooler(t *testing.T) {
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		l.connectThroughPooler()
+		consumer := l.openConsumer(pullwire.ConsumerOptions{
+			Receiver: pullwire.ReceiverOptions{MaxDeliveryCount: 1},
+			Apply: func(ctx context.Context, tx *sql.Tx, messages []*pullwire.BatchMessage) error {
+				return getError(tx.Exec("SELECT $1::text", "a\x00b"))
+			},
+		})
+		expectEqual(t, l.deliverTag(consumer, 1), pullwire.Rejected)
+	})
+}

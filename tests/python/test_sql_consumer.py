@@ -25,7 +25,32 @@ with pullwire.sql.Consumer(credentials, database=database, listen=[sys.argv[1]],
 """
 
 
+class OversizedBuffer(bytearray):
+    def __bytes__(self) -> bytes:
+        raise MemoryError
+
+
 class ConsumerTest(EndpointCase):
+    def test_parameter_that_finds_no_memory_rejects_nothing(self) -> None:
+        counts = []
+
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            counts.append(messages[0].delivery_count)
+            transaction.execute("SELECT $1", OversizedBuffer() if counts == [1] else b"")
+
+        consumer = sql.Consumer(
+            self.load_credentials("agg"),
+            database=sql.Sqlite(self.directory / "ledger.db"),
+            listen=[self.address],
+            apply=apply,
+            max_delivery_count=1,
+        )
+        self.addCleanup(self.close_endpoint, consumer)
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x")
+        outcomes = [completion.outcome for completion in self.take_completions(sender)]
+        self.assertEqual((outcomes, counts), ([pullwire.Outcome.DELIVERED], [1, 2]))
+
     def test_sqlite_match_value_never_rejected(self) -> None:
         max_delivery_count = 2
         errors = []

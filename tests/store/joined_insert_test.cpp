@@ -335,7 +335,8 @@ INSTANTIATE_TEST_SUITE_P(
         "CREATE VIEW entries AS TABLE base",
         // Joined rows violate this constraint before the probe runs.
         "CREATE TABLE entries (tag BIGINT, line BIGINT GENERATED ALWAYS AS (tag % 10) STORED,"
-        "                      CHECK (tag % 10 = count_entries()))"));
+        "                      CHECK (tag % 10 = count_entries()))"),
+    [](const auto& table) { return "Table" + std::to_string(table.index); });
 
 TEST_F(LineNumberTest, ATriggerTakesEffectInTheNextBatch) {
   ASSERT_TRUE(backend_.execute_sql("CREATE TABLE entries (tag BIGINT, line BIGINT)"));

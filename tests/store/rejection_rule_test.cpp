@@ -78,5 +78,26 @@ TEST_P(NativeRejectionRule, ItStandsAfterAViolatedConstraintOnTheHandleOfLibpq) 
 INSTANTIATE_TEST_SUITE_P(Drivers, NativeRejectionRule, ::testing::Values(std::nullopt),
                          name_driver_style);
 
+/// A parameter whose copy finds no memory.
+struct OversizedText {
+  // NOLINTNEXTLINE(google-explicit-constructor): `make_value` needs an implicit conversion.
+  operator std::string_view() const { throw std::bad_alloc(); }
+};
+
+using AllocationRule = ConsumerTest<SqliteBackend>;
+
+TEST_F(AllocationRule, AParameterThatFindsNoMemoryRejectsNothing) {
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& transaction, Messages messages) {
+                   if (messages.front()->delivery_count() == 1) {
+                     transaction.execute("SELECT $1", OversizedText());
+                   }
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  EXPECT_EQ(failure_count_, 1);
+}
+
 }  // namespace
 }  // namespace pullwire

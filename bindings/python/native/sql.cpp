@@ -137,13 +137,15 @@ class PythonTransaction {
       : transaction_(&transaction), messages_(messages) {}
 
   void end_use() { transaction_ = nullptr; }
+  /// Whether it has had no memory for its copy of a parameter.
+  bool has_failed_allocation() const { return has_failed_allocation_; }
 
   void execute(const std::string& text, const py::args& parameters) {
-    get_transaction().queue_statement(text, read_parameters(parameters));
+    get_transaction().queue_statement(text, copy_parameters(parameters));
   }
 
   void insert_row(const std::string& text, const py::args& parameters) {
-    get_transaction().queue_insert(text, read_parameters(parameters));
+    get_transaction().queue_insert(text, copy_parameters(parameters));
   }
 
   py::list query(const std::string& text, const py::args& parameters) {
@@ -162,6 +164,18 @@ class PythonTransaction {
   }
 
  private:
+  sql::Row copy_parameters(const py::args& parameters) {
+    try {
+      return read_parameters(parameters);
+    } catch (const std::bad_alloc&) {
+      has_failed_allocation_ = true;
+      throw;
+    } catch (const py::error_already_set& error) {
+      has_failed_allocation_ = has_failed_allocation_ || error.matches(PyExc_MemoryError);
+      throw;
+    }
+  }
+
   const Message& find_message(const py::object& message) const {
     const auto [stream_id, sequence] =
         message.attr("id").cast<std::pair<py::bytes, std::uint64_t>>();
@@ -183,6 +197,7 @@ class PythonTransaction {
   sql::Transaction* transaction_;
   std::span<const Message* const> messages_;
   std::thread::id thread_id_ = std::this_thread::get_id();
+  bool has_failed_allocation_ = false;
 };
 
 /// A pullwire.Error with the code `storage` blames the database, and any other exception the batch.
@@ -211,6 +226,9 @@ Status call_apply(const py::object& apply, sql::Transaction& transaction,
     status = Error{ErrorCode::storage, error.what()};
   }
   handle->end_use();
+  if (handle->has_failed_allocation()) {
+    throw sql::StatementAllocationError();
+  }
   return status;
 }
 
