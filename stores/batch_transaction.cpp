@@ -30,6 +30,9 @@ void BatchTransaction::catch_failed_allocation(const auto& call) {
 void BatchTransaction::reject(const Message& message, std::uint32_t code, std::string_view reason) {
   // After a failed statement every query fails, so further rejections mean nothing.
   if (const auto index = find_index(message); index && (!error_ || rejections_.empty())) {
+    if (has_lent_handle_ && !error_ && rejections_.empty()) {
+      connection_.record_native_error();
+    }
     rejections_.emplace_back(batch_[*index], message.make_rejection_receipt(code, reason));
   }
 }

@@ -13,7 +13,7 @@ It stands after an error that values can cause. That includes the SQLSTATEs 3900
 | Option | Result |
 | --- | --- |
 | Override `reject` in every aborted transaction | A Go function that rejects after a violated constraint would retry for ever, and a savepoint would hide a missing table. |
-| Let the bindings report the latest error | Chosen. Go and Java already wrap the connection, and libpq has an event callback for its native handle. |
+| Let the bindings report the latest error | Chosen. Go and Java already wrap the connection, and libpq has an event callback for its native handle. SQLite's handle is asked in `reject` itself. |
 
 **Tests.** `tests/store/rejection_rule_test.cpp`, `TestRejectStandsUnlessTheDatabaseIsAtFault` in Go, and `rejectStandsUnlessTheDatabaseIsAtFault` in Java.
 

@@ -78,6 +78,21 @@ TEST_P(NativeRejectionRule, ItStandsAfterAViolatedConstraintOnTheHandleOfLibpq) 
 INSTANTIATE_TEST_SUITE_P(Drivers, NativeRejectionRule, ::testing::Values(std::nullopt),
                          name_driver_style);
 
+using SqliteRejectionRule = ConsumerTest<SqliteBackend>;
+
+TEST_F(SqliteRejectionRule, AMissingTableOnTheNativeHandleOverridesIt) {
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    auto* handle = static_cast<sqlite3*>(require_value(transaction.get_native_handle()));
+    const char* text = messages.front()->delivery_count() == 1 ? "DELETE FROM absent" : "SELECT 1";
+    if (sqlite3_exec(handle, text, nullptr, nullptr, nullptr) != SQLITE_OK) {
+      transaction.reject(*messages.front(), 7, "the statement has failed");
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+}
+
 /// A parameter whose copy finds no memory.
 struct OversizedText {
   // NOLINTNEXTLINE(google-explicit-constructor): `make_value` needs an implicit conversion.
