@@ -31,11 +31,12 @@ class BacklogReportTest : public WorldTest {
     }
   }
 
-  /// Twice the send buffer, so that half of it is only on the disk.
+  /// Twice the send buffer less the reserve for high messages, so that the outbox accepts all of it
+  /// at once, and almost half is only on the disk.
   void store_backlog(std::uint32_t aggregator = 0) {
     const std::uint64_t send_buffer =
         get_sender().get_host().get_config().connections[0].send_buffer;
-    for (std::uint64_t size = 0; size < 2 * send_buffer; size += 256_KiB) {
+    for (std::uint64_t size = 0; size < 2 * send_buffer - 1_MiB; size += 256_KiB) {
       get_sender().send_message({.size = 256_KiB, .aggregator = aggregator});
     }
   }

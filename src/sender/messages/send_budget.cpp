@@ -10,7 +10,9 @@ namespace {
 /// Returns the part of `Outbox::max_size` that only urgent lanes use. It is reserved from the
 /// start, because the first high message may find a backlog.
 std::uint64_t get_urgent_reserve(const OutboxSpace& space) {
-  return std::min<std::uint64_t>(1_MiB, space.max_size / 16);
+  const std::uint64_t size = std::min<std::uint64_t>(1_MiB, space.max_size / 16);
+  // A smaller one could hold no message.
+  return size >= kMinMessageCharge ? size : 0;
 }
 
 }  // namespace
