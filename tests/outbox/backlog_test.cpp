@@ -238,6 +238,8 @@ TEST_F(BacklogTest, DamageToTheJournalIsReportedUntilTheApplicationHasPolled) {
   open_unconnected_sender();
   EXPECT_THAT(wait_for_event(*sender_, EventKind::storage_damaged).error.value_or(Error()).message,
               testing::HasSubstr("outbox.0.log"));
+  // The next poll acknowledges it.
+  sender_->poll_events();
   open_unconnected_sender();
   EXPECT_THAT(sender_->poll_completions(0s), IsEmpty());
   EXPECT_THAT(sender_->poll_events(), IsEmpty());
