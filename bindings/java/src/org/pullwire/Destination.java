@@ -128,6 +128,20 @@ public abstract class Destination {
   private void waitForSpace(BooleanSupplier submit, SendOptions options, Deadline deadline)
       throws InterruptedException {
     Threads.checkInterrupt();
+    long connection = getFirstConnectionPointer();
+    boolean isReserved = sender.isDurable
+        && sender.handle.call(ignored -> Native.reserveTag(connection, options.tag()));
+    try {
+      submitInOrder(submit, options, isReserved, deadline);
+    } finally {
+      if (isReserved) {
+        releaseTag(connection, options.tag());
+      }
+    }
+  }
+
+  private void submitInOrder(BooleanSupplier submit, SendOptions options, boolean isReserved,
+      Deadline deadline) throws InterruptedException {
     boolean isCallback = sender.callbacks.isCurrent();
     boolean isAccepted = (waiterCount.get() == 0 || isCallback) && submit.getAsBoolean();
     if (isAccepted) {
@@ -139,16 +153,11 @@ public abstract class Destination {
     }
     long index = options.priority() == Priority.HIGH ? HIGH_PRIORITY_INDEX : getQueueIndex(options);
     Lock queue = waitQueues.computeIfAbsent(index, key -> new ReentrantLock(true));
-    long connection = getFirstConnectionPointer();
     waiterCount.incrementAndGet();
     try {
       // Reserved tags get space in their own order, which the queue could contradict.
-      if (sender.handle.call(ignored -> Native.reserveTag(connection, options.tag()))) {
-        try {
-          isAccepted = retryUntilAccepted(submit, deadline);
-        } finally {
-          releaseTag(connection, options.tag());
-        }
+      if (isReserved) {
+        isAccepted = retryUntilAccepted(submit, deadline);
       } else if (queue.tryLock(deadline.getRemainingNanoseconds(), TimeUnit.NANOSECONDS)) {
         try {
           isAccepted = retryUntilAccepted(submit, deadline);

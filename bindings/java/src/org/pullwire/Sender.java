@@ -16,7 +16,7 @@ public final class Sender extends Endpoint {
   final SendProgress progress = new SendProgress();
   final CompletionDispatcher completions;
   private final EventDispatcher events;
-  private final boolean isDurable;
+  final boolean isDurable;
   /** Held from a poll until its results are queued for the callback thread. */
   private final Object pollLock = new Object();
 
