@@ -77,8 +77,7 @@ The script `old_outcomes_become_unknown` required exact outcomes for the backup 
 - A backup of a running sender hears `unknown` for its pending messages after the last sample, if its stream continued. That backup and a killed, reverted sender can differ only in their last
   message, at any sequence, so no smaller record tells them apart. `outbox.stamp` guessed from file times, and is gone. An opening ignores a leftover file. `PartialRestoreLooksLikeARevert` tests the safe answer.
 - `Receipt` has a field for the fingerprint. It used to be XORed into the owner token, which left 56 of its 128 bits to fence a claim.
-- A sender that is reverted after its receiver has crashed does not know what the discarded run transmitted, and repeats it unflagged (20 of 20 messages on real processes, as at 639a5f2).
-  That needs an outbox in memory or a receipt directory. Flagging it means flagging every pending message after each crash of a receiver, which was not tried. `RevertFlagTest` checks that the ids stay.
+- A sender that is reverted after its receiver has crashed does not know what the discarded run transmitted. It [flags what it had accepted before the detach](bugs/revert-hides-transmission.md).
 - A row of 6d4566f has no fingerprints, but a gateway of 639a5f2 could use that receiver. Its missed outcomes are `unknown` after an upgrade (10 of 10), where 639a5f2 gave `delivered`.
   Believing such a row would also believe the discarded run of a gateway that was reverted before the upgrade.
 

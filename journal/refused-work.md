@@ -38,4 +38,8 @@ The feature gave the first three wrong answers below, and 10 of its 20,000 fresh
 | The list of losses has a message that is present, or omits a replay that ended as `unknown` | A failback without a rebuild, or a second failover | The list is gone. |
 | A resubmission is not flagged | A revert that ends within 1 s of its snapshot | It is [open](group-resubmissions.md#what-remains). |
 
-The first three were not traced to see whether a part of their cause exists without replay. Their seeds select worlds that only `850b93eb` has.
+The seeds of the first three select worlds that only `850b93eb` has, so their descriptions were compared with the remaining code. No cause was found that exists without replay.
+
+- The first needs a confirmed message that is sent again. Only a copy of the outbox does that now. If it leaves the verdict `forgotten`, the stream's `undecided_sequences` report the loss to the outbox that has heard `delivered`.
+- The second needs a second verdict for a completed message. A sender now takes verdicts only for pending messages, and only with a matching fingerprint. The revert histories combine reverts with restores of both ends.
+- The third was in a list that the store kept across generations. `receipts_lost` is computed from the rows at each attach.

@@ -63,6 +63,8 @@ Each case has two executions that leave both ends in the same state, and only on
 - **Two separate stores.** One copy gives a message to the first store under its old id. Another copy, from before that, finds the discarded run in the second store. It has seen what a sender without a copy sees, which must
   move the message or give `unknown` for every message after every revert.
 
+The first two cases have [since been narrowed](bugs/revert-hides-transmission.md), with more flags and more `unknown`.
+
 The oracle exempts a repeat only in the last case: two stores granted the two ownerships, and the message has had a copy.
 
 Two of the next 10,000 histories repeated a message whose receipt a fence or a restore had removed, after which the store gave its id to another history's message. The oracle had taken that message's

@@ -9,6 +9,6 @@ cancellations and refusals as a plain one does.
 
 **Rejected.** A mark on the connection's row would last for ever. That of a stream ends with the messages of one start of its sender.
 
-**Limit.** Release 0.2.0 stored no mark, so what it handed over without a transaction still counts as without effect.
+**Limit.** Release 0.2.0 stored no mark, and a new or restored store lacks it. [A later fix](missing-receipt-in-another-store.md) covers both.
 
 **Test.** `MixedReceiversTest`. The random worlds of the simulator have receivers of one kind only.
