@@ -49,6 +49,8 @@ A comparison with `execute` then found three cases that this probe had passed, e
 
 An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 µs at the server, one run each), so larger arrays would only use memory.
 
+A [check of the table's definition](write-checks.md#plain-tables) has since replaced that probe.
+
 ## Kept plans
 
 | Risk | Rule |
@@ -57,7 +59,7 @@ An array has at most 64 KiB. Rows of 16 KiB gained nothing (106.7 against 104.4 
 | A generic plan for a table of one row scans that table when it has grown. The server keeps it until an `ANALYZE`. | `DISCARD PLANS` once a second. |
 | `ALTER TABLE` changes a result's or an inferred parameter's type. | A statement that fails is prepared again. These errors never count against a message. |
 | `apply` runs `DEALLOCATE ALL`. | The connection names nothing more once it sees that command. Waiting for the first unknown name was not enough, as that error makes the worker reconnect. It still does if the command goes through the native handle. |
-| The server converts `'now'` and `'today'` when it prepares a statement, so rows got a time up to a second old. | Such a text gets no name. |
+| The server converts `'now'` and `'today'` when it prepares a statement, so rows got a time up to a second old. | A text with [any string literal](bugs/kept-statement-stores-wrong-value.md) gets no name. |
 | Texts with literals never repeat. | At most 128 names. |
 
 ## Python

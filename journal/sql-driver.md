@@ -66,6 +66,8 @@ have only the guard in the server.
   The first two committed a row without a receipt behind PgBouncer. The lexer cannot know that setting, so it now reads a text that has a backslash in both ways, and ignores a reading whose quotes have no end.
   Of 60,000 random texts that were dense in quotes and backslashes, half for each setting, the lexer then missed 0 endings instead of 169, and refused 39 valid texts instead of 124.
 
+The guard, and with it that statement, is now used behind a pooler [only on request](bugs/pooler-shares-session-state.md).
+
 ## What the existing suites found
 
 - `ROLLBACK; RESET ...; BEGIN` followed by the driver's rollback left the session read-only. In a script, a `BEGIN` includes the

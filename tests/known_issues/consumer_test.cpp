@@ -39,5 +39,62 @@ TEST_F(KnownConsumerIssue, VerdictWriteFailsOwnRepeatableReadClaim) {
   }
 }
 
+struct PooledBackend : PostgresBackend {
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return postgres::open_consumer({pooler}, std::move(options));
+  }
+
+  std::string pooler = server.start_pooler("transaction", "server_round_robin = 1");
+};
+
+using KnownPoolerIssue = ConsumerTest<PooledBackend>;
+
+TEST_F(KnownPoolerIssue, FailedCommitLeavesPooledSessionReadOnly) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE TABLE ids (id INT UNIQUE INITIALLY DEFERRED)"));
+  std::vector<std::unique_ptr<PGconn, decltype(&PQfinish)>> clients;
+  const auto count_read_only_sessions = [&] {
+    int count = 0;
+    for (int index = 0; index < 10; ++index) {
+      PGconn* client = clients.emplace_back(PQconnectdb(backend_.pooler.c_str()), PQfinish).get();
+      PQclear(PQexec(client, "BEGIN; DELETE FROM ids"));
+      count += static_cast<int>(PQtransactionStatus(client) != PQTRANS_INTRANS);
+    }
+    for (const auto& client : std::exchange(clients, {})) {
+      PQclear(PQexec(client.get(), "ROLLBACK"));
+    }
+    return count;
+  };
+  ASSERT_EQ(count_read_only_sessions(), 0);
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    if (transaction.get_native_handle() && messages.front()->delivery_count() == 1) {
+      transaction.execute("INSERT INTO ids VALUES (1), (1)");
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  wait_until([&] { return failure_count_ > 0; });
+  consumer_.reset();
+  if (count_read_only_sessions() != 0) {
+    GTEST_SKIP() << "expected failure: another client gets a read-only session";
+  }
+}
+
+using KnownSqliteIssue = ConsumerTest<SqliteBackend>;
+
+TEST_F(KnownSqliteIssue, OneStatementHidesViolation) {
+  ASSERT_TRUE(
+      backend_.execute_sql("CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent REFERENCES nodes);"
+                           "INSERT INTO nodes VALUES (1, 7)"));
+  open_consumer({.receiver = {.max_delivery_count = 1},
+                 .apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+                   transaction.execute("INSERT INTO nodes VALUES (2, 99), (7, NULL)");
+                   return Status();
+                 }});
+  send_message(connection_, 1);
+  if (collect_completions(sender_, 1).front().outcome() == Outcome::delivered) {
+    GTEST_SKIP() << "expected failure: the row without a parent is committed";
+  }
+}
+
 }  // namespace
 }  // namespace pullwire
