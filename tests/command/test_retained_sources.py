@@ -50,6 +50,13 @@ class DrainTest(RetainedSourceCase):
         self.run_program("sh", "-ec", script)
         self.check_files_are_only_removed("--raw")
 
+    def test_change_to_a_group_is_refused_until_the_drain(self) -> None:
+        self.store_files("--raw")
+        self.start_logging_receiver()
+        self.send_files(*OPTIONS, "--raw", "--group=ledger", status=2)
+        self.send_files("--outbox=out")
+        self.check_files_are_only_removed("--raw", "--group=ledger")
+
     def test_drain_that_names_the_files_without_remove(self) -> None:
         self.store_files("--raw")
         self.start_logging_receiver()
@@ -131,6 +138,22 @@ class UnmatchedInputTest(RetainedSourceCase):
         self.stop_during_comparison("0")
         self.assertEqual((self.count_pending_messages(), self.read_lines("runs")), (2, []))
         self.check_files_are_only_removed("--raw")
+
+    def check_unreadable_input(self, *options: str) -> None:
+        arguments = ["--outbox=out", "--raw", "spool", *options]
+        self.write_file("spool/a", b"a").chmod(0o1644)
+        self.fill_outbox(1, "--raw", "spool", *options)
+        self.start_logging_receiver()
+        sender = self.start_sender(*arguments, prefix=inject_faults("end_of_file:0:5"))
+        self.assertEqual((sender.wait_for_exit(), self.read_lines("runs")), (1, ["a"]))
+        self.assertEqual(list_outcomes(self.send_files(*arguments)), [("spool/a", "delivered")])
+        self.assertEqual(self.read_lines("runs"), ["a"])
+
+    def test_unreadable_input(self) -> None:
+        self.check_unreadable_input("--remove")
+
+    def test_unreadable_input_without_remove(self) -> None:
+        self.check_unreadable_input()
 
     def check_file_that_is_open_at_the_start(self, *options: str) -> None:
         self.store_files(*options)

@@ -127,6 +127,9 @@ void TransferLedger::finish_part(const Part& part) {
 void TransferLedger::report_transfer(Transfer& transfer) {
   transfer.set_failure("unknown", "the outbox lacks the outcome of its last part");
   finish_transfer_(transfer);
+  if (transfer.retains_outcome && !transfer.is_adopted) {
+    transfer.deciding_completions.clear();
+  }
   std::ranges::move(std::exchange(transfer.deciding_completions, {}),
                     std::back_inserter(reported_completions_));
 }
