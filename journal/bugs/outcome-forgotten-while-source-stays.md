@@ -20,6 +20,8 @@ An `unknown` one is sent with `pullwire-repeat`, and one whose message is still 
 A lost receipt turns a record into `unknown`.
 
 After a signal, the comparison at the start continues until `--drain-timeout`. If it does not finish, the run does not connect.
+Without `--remove` there are no records, so the outcome of an input that cannot be read stays unacknowledged.
+Adding `--group` without a drain sent the spool again, and the drain that the error advised then booked it a second time. Such a run is now refused.
 
 | Option, not built | Why not |
 | --- | --- |

@@ -28,6 +28,8 @@ struct SenderConfig {
   OutboxIdentity outbox_identity;
   /// See SenderOptions::increasing_tags.
   bool has_increasing_tags = true;
+  /// See SenderOptions::explicit_acknowledgement.
+  bool has_explicit_acknowledgement = false;
   std::uint64_t max_outbox_size = Outbox().max_size;
   /// Optional.
   AuditSink* audit = nullptr;

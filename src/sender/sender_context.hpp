@@ -54,6 +54,12 @@ struct SenderContext {
   OutboxIdentity outbox_identity;
   OutboxClock outbox_clock;
   bool has_increasing_tags = true;
+  bool has_explicit_acknowledgement = false;
+  /// Returns whether every message is flagged while an `outbox_behind` is unacknowledged. Tags do
+  /// not tell the resubmissions then, but the application can tell when they are over.
+  bool flags_until_acknowledgement() const {
+    return !has_increasing_tags && has_explicit_acknowledgement && is_durable;
+  }
   /// Whether a connection of this outbox attached in an earlier start, and was never behind.
   bool had_attached = false;
   /// The streams that the outbox had at its opening, of all connections.

@@ -74,6 +74,9 @@ class SendCommand final : public Command {
     Output::start_writer_threads(settings_.is_watching);
     check_paths();
     settings_.sender.uplinks = list_uplinks(settings_.sender);
+    // `receive` flags a repeated file from its history, but other aggregators have none.
+    settings_.sender.has_explicit_acknowledgement =
+        !settings_.sender.outbox.empty() && (settings_.is_raw || !settings_.group_name.empty());
     const auto report_hidden = [&](const std::filesystem::path& path) {
       output.print_diagnostic(
           LogLevel::warning,

@@ -112,6 +112,7 @@ Sender SenderSettings::open_sender(const EndpointSettings& endpoint, const Crede
                                  .max_message_size = endpoint.max_message_size,
                                  .log = output.make_log_callback(),
                                  .key_log = endpoint.open_key_log(output),
+                                 .explicit_acknowledgement = has_explicit_acknowledgement,
                                  .increasing_tags = false,
                                  .udp_only = endpoint.is_udp_only,
                                  .audit = endpoint.audit,

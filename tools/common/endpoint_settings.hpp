@@ -54,6 +54,8 @@ struct SenderSettings {
   ConnectOptions connection{.send_buffer = 0};
   std::filesystem::path outbox;
   Compression compression = Compression::none;
+  /// See SenderOptions::explicit_acknowledgement. No option sets it.
+  bool has_explicit_acknowledgement = false;
 };
 
 struct ReceiverSettings {

@@ -109,7 +109,9 @@ void InputQueue::scan_directories(const std::vector<std::filesystem::path>& dire
         if (input.delivered_state || input.may_be_taken) {
           input.record_id = file.input.record_id;
         }
-        file = {input, version};
+        const bool is_marked = file.is_marked && version && file.version &&
+                               version->has_same_modification(*file.version);
+        file = {.input = input, .version = version, .is_marked = is_marked};
         waiting_files_.push_back(std::move(input));
       }
     }
@@ -136,6 +138,20 @@ void InputQueue::retain_directories(const std::vector<std::filesystem::path>& di
       forget_file(input);
     }
     return !is_retained;
+  });
+}
+
+void InputQueue::mark_files() {
+  for (auto& [path, file] : watched_files_) {
+    file.is_marked = true;
+  }
+}
+
+bool InputQueue::has_marked_files() const {
+  return std::ranges::any_of(watched_files_, [](const auto& entry) {
+    const WatchedFile& file = entry.second;
+    return file.is_marked && file.retry_time != kNever && !file.input.delivered_state &&
+           !file.input.needs_repeat_header;
   });
 }
 
