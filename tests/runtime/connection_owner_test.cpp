@@ -250,11 +250,13 @@ TEST_F(ConnectionOwnerTest, TagOfARecoveredMessageIsFlaggedOnAnotherConnection) 
 }
 
 TEST_F(ConnectionOwnerTest, WipedOutboxFlagsTheTagsOfAConnectionThatHasLeft) {
-  run_fixed_group(true);
+  // The store first sees the tag 20 after the connection has left.
+  run_fixed_group(false);
   {
     Sender sender = open_gateway();
     send_tag(unwrap_result(connect_member(sender, 1)), {.tag = 100});
-    deliver_messages(sender, 1);
+    unwrap_result(connect_group(sender, {0}));
+    deliver_messages(sender, 3);
   }
   std::filesystem::remove_all(path_);
   Sender sender = open_gateway();
@@ -264,6 +266,27 @@ TEST_F(ConnectionOwnerTest, WipedOutboxFlagsTheTagsOfAConnectionThatHasLeft) {
   send_tag(group, {.tag = 21});
   EXPECT_THAT(deliver_messages(sender, 2),
               ElementsAre(std::pair(20U, true), std::pair(21U, false)));
+}
+
+TEST_F(ConnectionOwnerTest, GroupComparesAMemberThatTheOutboxHasOnlyAsADirectConnection) {
+  run_fixed_group(true);
+  std::filesystem::remove_all(path_);
+  {
+    Sender sender = open_gateway();
+    send_tag(unwrap_result(sender.connect({members_[1].name, {get_private_address()}})),
+             {.tag = 100});
+  }
+  Sender sender = open_gateway();
+  Group group = unwrap_result(connect_group(sender, {0}));
+  wait_until([&] { return sender.get_statistics().connections.front().connected; });
+  for (const std::uint64_t tag : {20, 21}) {
+    send_tag(group, {.tag = tag});
+    Message message = receive_message(receivers_[0]);
+    EXPECT_EQ(message.redelivered(), tag == 20);
+    message.consume();
+  }
+  unwrap_result(connect_member(sender, 1));
+  EXPECT_TRUE(deliver_messages(sender, 3).contains(100));
 }
 
 TEST_F(ConnectionOwnerTest, WipedOutboxThatGetsANameIsBehind) {

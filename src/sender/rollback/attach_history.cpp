@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "sender/connection/group_routing.hpp"
 #include "store/receipts/identity_invariants.hpp"
 #include "wire/parameters.hpp"
 
@@ -383,6 +384,10 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .exposed_sequence = std::max(ledger_.get_exposed_sequence(), detached_end_),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
+  for (const FormerGroup& former : decode_group_record(state_.group_record).former_groups) {
+    request.former_groups.push_back({former.group_name, former.last_stored_tag.value_or(0)});
+  }
+  keep_last_elements(request.former_groups, kMaxFormerGroupCount);
   state_.listed_streams.extend_request(request);
   request.verdicts = state_.verdicts;
   request.token_attaches = state_.token_attaches;

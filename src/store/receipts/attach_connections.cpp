@@ -983,6 +983,39 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
   return positions;
 }
 
+/// Call it before `take_ownership`. A connection that gets an outbox name keeps its groups.
+void update_group_fields(const AttachRequest& request, const AttachRows& rows, ConnectionRow& row) {
+  const bool is_new = row.ownership.epoch == 0;
+  // A row of release 0.2.0 has neither a group name nor an index, and is older than all others.
+  if (is_new || (row.group_name != request.group_name && !request.is_group_assumed &&
+                 (row.group_name || row.creation_index != 0))) {
+    row.creation_index = rows.group.creation_index;
+  }
+  for (const FormerConnection& former : rows.former_connections) {
+    if (const auto* former_row = former.connection->find_content<ConnectionRow>();
+        former_row != nullptr && is_new) {
+      row.group_name = former_row->group_name;
+      row.former_groups = former_row->former_groups;
+    }
+  }
+}
+
+/// Updates the tag row and the tags of the former groups, and adds the tags to `result`.
+void exchange_tags(const AttachOperation& operation, const AttachRows& rows,
+                   const std::string& previous_group_name, ConnectionRow& row,
+                   AttachResult& result) {
+  const std::optional<std::uint64_t> max_tag = update_tag_row(rows);
+  rows.open_streams->open_stream(operation, *rows.tags);
+  if (!previous_group_name.empty() && previous_group_name != operation.request.group_name) {
+    record_former_group({previous_group_name, max_tag.value_or(0)}, row);
+  }
+  for (const FormerGroupTag& group : operation.request.former_groups) {
+    record_former_group(group, row);
+  }
+  result.tags = std::get<TagRow>(rows.tags->content);
+  result.max_handed_tag = std::max(max_tag, rows.group.max_former_tag);
+}
+
 Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
                                        const LegacyNames& legacy_names, std::uint64_t incarnation,
                                        IndexChanges& index_changes) {
@@ -1020,18 +1053,9 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
         operation, rows.unnamed_tags != nullptr ? *rows.unnamed_tags : *rows.tags);
   }
   auto& row = rows.connection->change_content<ConnectionRow>();
-  for (const FormerConnection& former : rows.former_connections) {
-    if (const auto* former_row = former.connection->find_content<ConnectionRow>();
-        former_row != nullptr && stored == nullptr) {
-      row.group_name = former_row->group_name;
-      row.former_groups = former_row->former_groups;
-    }
-  }
+  update_group_fields(request, rows, row);
   const std::string previous_group_name = row.group_name.value_or("");
   row.has_reported_behind = has_reported_behind(request, stored);
-  if (stored == nullptr) {
-    row.creation_index = rows.group.creation_index;
-  }
   result.unlisted_tag = update_unlisted_message(operation, row);
   const IntervalSet abandoned = record_moves(operation, rows, row, result);
   take_ownership(operation, incarnation, row, result);
@@ -1048,14 +1072,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
     result.positions = list_positions(operation.key, rows);
   }
   if (rows.tags != nullptr) {
-    result.max_handed_tag = update_tag_row(rows);
-    rows.open_streams->open_stream(operation, *rows.tags);
-    result.tags = std::get<TagRow>(rows.tags->content);
-    if (result.max_handed_tag && !previous_group_name.empty() &&
-        previous_group_name != request.group_name) {
-      record_former_group(previous_group_name, *result.max_handed_tag, row);
-    }
-    result.max_handed_tag = std::max(result.max_handed_tag, rows.group.max_former_tag);
+    exchange_tags(operation, rows, previous_group_name, row, result);
   }
   result.group_connections = rows.group.names;
   if (rows.urgent_lane != nullptr && rows.urgent_lane->version != 0) {

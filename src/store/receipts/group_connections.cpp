@@ -8,8 +8,6 @@
 namespace pullwire {
 namespace {
 
-constexpr std::size_t kMaxFormerGroupCount = 16;
-
 /// A connection that may belong to the group, or has left it.
 struct GroupRow {
   ConnectionKey key;
@@ -74,7 +72,8 @@ bool may_follow_unnamed_outbox(const AttachOperation& operation, const Connectio
   // An outbox syncs a reply's token together with its report.
   return !operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) &&
          operation.request.has_durable_outbox && !operation.request.is_diagnostic &&
-         (stored == nullptr || !operation.request.owner_token);
+         (stored == nullptr || (operation.request.is_first_attach &&
+                                operation.request.owner_token != stored->ownership.owner_token));
 }
 
 ConnectionKey make_unnamed_key(ConnectionKey key) {
@@ -108,13 +107,14 @@ GroupConnections find_group_connections(const AttachOperation& operation,
   const AttachRequest& request = operation.request;
   const std::vector<GroupRow> group_rows = decode_group_rows(operation, rows);
   const std::set<std::string> related_outboxes = list_related_outboxes(operation, group_rows);
-  GroupConnections result{
-      .creation_index = 1,
-      .ignores_other_outboxes = request.is_group_assumed && has_reported_behind(request, stored)};
+  GroupConnections result{.ignores_other_outboxes =
+                              request.is_group_assumed && has_reported_behind(request, stored)};
   std::uint64_t first_own_index = UINT64_MAX;
   for (const GroupRow& row : group_rows) {
     result.creation_index = std::max(result.creation_index, row.creation_index + 1);
-    if (row.key.outbox_name == operation.key.outbox_name) {
+    // A row without a group name has an index only if some group has assumed it.
+    if (row.key.outbox_name == operation.key.outbox_name &&
+        (row.is_member || (!row.has_left && row.creation_index == 0))) {
       first_own_index = std::min(first_own_index, row.creation_index);
     }
   }
@@ -124,11 +124,12 @@ GroupConnections find_group_connections(const AttachOperation& operation,
     if (is_related && is_member && key.connection_name == operation.key.connection_name) {
       result.ignores_other_outboxes = false;
     }
-    if (!request.is_first_attach || (!is_related && creation_index >= first_own_index)) {
+    if (!request.is_first_attach) {
       continue;
     }
     result.max_former_tag = std::max(result.max_former_tag, max_former_tag);
-    if (!has_left && result.names.size() < kMaxGroupConnectionCount &&
+    if (!has_left && (is_related || creation_index < first_own_index) &&
+        result.names.size() < kMaxGroupConnectionCount &&
         std::ranges::count(result.names, key.connection_name) == 0) {
       result.names.push_back(key.connection_name);
     }
@@ -158,13 +159,17 @@ std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation,
   return ranges;
 }
 
-void record_former_group(const std::string& group_name, std::uint64_t max_tag, ConnectionRow& row) {
-  std::erase_if(row.former_groups,
-                [&](const FormerGroupTag& group) { return group.group_name == group_name; });
-  if (row.former_groups.size() >= kMaxFormerGroupCount) {
-    row.former_groups.erase(row.former_groups.begin());
+void record_former_group(const FormerGroupTag& group, ConnectionRow& row) {
+  const auto found =
+      std::ranges::find(row.former_groups, group.group_name, &FormerGroupTag::group_name);
+  if (found != row.former_groups.end()) {
+    found->max_tag = std::max(found->max_tag, group.max_tag);
+  } else if (group.max_tag != 0) {
+    if (row.former_groups.size() >= kMaxFormerGroupCount) {
+      row.former_groups.erase(row.former_groups.begin());
+    }
+    row.former_groups.push_back(group);
   }
-  row.former_groups.push_back({group_name, max_tag});
 }
 
 std::optional<ConnectionKey> make_urgent_lane_key(const AttachOperation& operation) {

@@ -13,8 +13,8 @@ namespace pullwire {
 struct GroupConnections {
   /// See AttachReply::group_connections.
   std::vector<std::string> names;
-  /// `ConnectionRow::creation_index` for a row that the attach creates.
-  std::uint64_t creation_index = 0;
+  /// `ConnectionRow::creation_index` for a row that the attach creates, or moves into its group.
+  std::uint64_t creation_index = 1;
   /// Whether the attach ignores the streams and tags of other outboxes.
   bool ignores_other_outboxes = false;
   /// The highest tag that the connections which have left the group had until then.
@@ -39,8 +39,8 @@ GroupConnections find_group_connections(const AttachOperation& operation,
 std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation,
                                               const ConnectionRow* stored);
 
-/// Records in `row` that its connection, whose tags reach `max_tag`, has left `group_name`.
-void record_former_group(const std::string& group_name, std::uint64_t max_tag, ConnectionRow& row);
+/// Records in `row` that its connection has left `group`. Tags of 0 need no record.
+void record_former_group(const FormerGroupTag& group, ConnectionRow& row);
 
 /// For any later attach, returns the key of the urgent lane of its connection or group. A sender
 /// whose memory was reverted may not know that it has opened that lane.

@@ -43,12 +43,6 @@ struct UnlistedMessage {
 
 /// Changes only at an attach, a contest, a drain or the checkout of a new stream. Every write locks
 /// it.
-/// A group that a connection has left, and the highest tag that it may have handed over until then.
-struct FormerGroupTag {
-  std::string group_name;
-  std::uint64_t max_tag = 0;
-};
-
 struct ConnectionRow {
   Ownership ownership;
   UniqueId instance_id;
