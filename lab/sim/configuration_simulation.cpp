@@ -25,7 +25,8 @@ lab::Scenario draw_scenario(std::uint64_t seed, SeededSource& random) {
   for (int count = 0; count < 2; ++count) {
     scenario.gateways.push_back({.paths = {{.rtt = random.draw_log_duration(1ms, 80ms),
                                             .up_bits_per_second = 1e8,
-                                            .down_bits_per_second = 1e8}}});
+                                            .down_bits_per_second = 1e8,
+                                            .loss = random.draw_choice({0.0, 0.0, 0.03})}}});
   }
   return scenario;
 }
@@ -65,7 +66,10 @@ class ConfigurationRun {
   lab::Scenario scenario_;
   Environment environment_{scenario_, {}, {}};
   bool has_increasing_tags_ = random_.draw_chance(0.8);
-  bool has_rollbacks_ = random_.draw_chance(0.5);
+  /// These three are chances for each start.
+  double rollback_chance_ = random_.draw_choice({0.0, 0.0, 0.25, 0.5});
+  double copy_chance_ = random_.draw_choice({0.0, 0.0, 0.0, 0.05, 0.6});
+  double direct_chance_ = random_.draw_choice({0.15, 0.4});
   double high_share_ = random_.draw_choice({0.0, 0.3, 0.3, 0.9});
   std::shared_ptr<ApplicationStore> store_ =
       std::make_shared<ApplicationStore>(environment_.make_random());
@@ -175,7 +179,7 @@ std::vector<DestinationConfig> ConfigurationRun::draw_destinations() {
     }
   }
   for (std::uint32_t index = 0; index < kMemberCount; ++index) {
-    if (random_.draw_chance(0.25)) {
+    if (random_.draw_chance(direct_chance_)) {
       const std::uint32_t count = random_.draw_between(1, 2);
       insert_destination({.name = receivers_[index].name,
                           .receivers = draw_receivers(index, count),
@@ -200,12 +204,12 @@ void ConfigurationRun::change_outbox() {
       gateway.get_host().set_outbox_name("main");
     }
   }
-  if (has_rollbacks_ && random_.draw_chance(0.25)) {
+  if (random_.draw_chance(rollback_chance_)) {
     const Backup backup = random_.draw_chance(0.5) ? backup_.value_or(Backup()) : Backup();
     count_fault(backup.history.accepted.empty() ? "wipe_outbox" : "restore_outbox");
     host.get_disk().restore_snapshot(backup.image);
     oracle_.record_rollback(backup.history);
-  } else if (has_rollbacks_ && random_.draw_chance(0.3)) {
+  } else if (random_.draw_chance(rollback_chance_)) {
     count_fault("back_up_outbox");
     backup_ = {host.get_disk().take_snapshot(), oracle_.get_history()};
   }
@@ -254,6 +258,14 @@ void ConfigurationRun::run_faulty_start() {
   run_until(random_.draw_log_duration(100us, 10s));
   environment_.trace("S0 stops");
   gateway.get_host().kill_process();
+  if (random_.draw_chance(0.2)) {
+    count_fault("cut_power");
+    gateway.get_host().get_disk().lose_power();
+  }
+  if (random_.draw_chance(0.1)) {
+    count_fault("restart_database");
+    store_->restart();
+  }
 }
 
 void ConfigurationRun::run_two_copies() {
@@ -280,7 +292,11 @@ void ConfigurationRun::run_two_copies() {
       gateways_[index].queue_submission(std::move(submission));
       run_until(random_.draw_log_duration(1ms, 500ms));
     }
-    if (random_.draw_chance(0.15)) {
+    if (random_.draw_chance(0.03)) {
+      heal_members();
+      set_member_state(random_.draw_index(kMemberCount), false, true);
+    }
+    if (random_.draw_chance(0.25)) {
       const std::uint32_t index = random_.draw_index(2);
       environment_.trace("S{} pauses", index);
       Process& process = gateways_[index].get_host().get_process();
@@ -289,6 +305,7 @@ void ConfigurationRun::run_two_copies() {
                                              [&process] { process.resume(); });
     }
   }
+  heal_members();
   if (!run_until(kDrainTimeout,
                  [&] { return std::ranges::any_of(gateways_, &ConfiguredGateway::is_drained); })) {
     environment_.report_violation("P8: neither of two copies delivers its messages");
@@ -325,7 +342,7 @@ FaultResult ConfigurationRun::run_starts() {
   for (std::uint32_t count = random_.draw_between(3, 10);
        count > 0 && !environment_.get_violation(); --count) {
     change_outbox();
-    if (random_.draw_chance(0.04)) {
+    if (random_.draw_chance(copy_chance_)) {
       run_two_copies();
     } else {
       run_faulty_start();

@@ -67,14 +67,6 @@ INSTANTIATE_TEST_SUITE_P(
                     930094093),
     testing::PrintToStringParamName());
 
-// See journal/connection-owners.md.
-INSTANTIATE_TEST_SUITE_P(Configurations, RegressionSeedTest,
-                         testing::Values(kFirstConfigurationSeed + 360,
-                                         kFirstConfigurationSeed + 3339,
-                                         kFirstConfigurationSeed + 4305,
-                                         kFirstConfigurationSeed + 4945),
-                         testing::PrintToStringParamName());
-
 // See WorldVariant.
 INSTANTIATE_TEST_SUITE_P(Variants, RegressionSeedTest, testing::Range<std::uint64_t>(960, 980),
                          testing::PrintToStringParamName());
