@@ -1,4 +1,5 @@
 // The sending end of the C ABI.
+#include <atomic>
 #include <deque>
 #include <mutex>
 
@@ -32,6 +33,8 @@ struct pullwire_sender {
   std::mutex mutex;
   std::deque<pullwire_connection> connections;
   std::deque<pullwire_group> groups;
+  /// The polled reports that their callback has yet to get.
+  std::atomic<std::ptrdiff_t> undispatched_report_count = 0;
 };
 
 struct pullwire_flush {
@@ -348,12 +351,27 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
 
 pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
                                             pullwire_event_callback callback, void* context) {
-  return call_guarded(
-      [&] { dispatch_events(read_sender(sender).poll_events(), callback, context); });
+  return call_guarded([&] {
+    const auto is_report = [](const Event& event) {
+      return event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind ||
+             event.kind == EventKind::storage_damaged;
+    };
+    const std::vector<Event> events = read_sender(sender).poll_events();
+    sender->undispatched_report_count += std::ranges::count_if(events, is_report);
+    for (const Event& event : events) {
+      sender->undispatched_report_count -= is_report(event) ? 1 : 0;
+      dispatch_events({event}, callback, context);
+    }
+  });
 }
 
 pullwire_status pullwire_sender_acknowledge_reports(pullwire_sender* sender) {
-  return call_guarded([&] { read_sender(sender).acknowledge_reports(); });
+  return call_guarded([&] {
+    Sender& inner = read_sender(sender);
+    if (sender->undispatched_report_count == 0) {
+      inner.acknowledge_reports();
+    }
+  });
 }
 
 int pullwire_sender_get_descriptor(const pullwire_sender* sender) {

@@ -43,5 +43,38 @@ TEST_F(CApi, StoredMessageIsNotAborted) {
   pullwire_sender_free(std::exchange(sender, nullptr));
 }
 
+TEST_F(CApi, AcknowledgementInACallbackCoversNoLaterReport) {
+  const TemporaryDirectory directory;
+  open_receiver();
+  sender_options.outbox_in_memory = false;
+  sender_options.outbox_name = "main";
+  sender_options.explicit_acknowledgement = true;
+  // Delivers a message of each priority, and acknowledges only the first report of the poll.
+  const auto count_reports = [&](const char* outbox_name) {
+    const std::string path = directory.get_path() / outbox_name;
+    sender_options.outbox_directory = path.c_str();
+    open_sender();
+    for (const auto priority : {PULLWIRE_PRIORITY_NORMAL, PULLWIRE_PRIORITY_HIGH}) {
+      const pullwire_send_options options{.struct_size = sizeof options, .priority = priority};
+      EXPECT_EQ(pullwire_connection_try_send(connection, "a", 1, &options, nullptr), PULLWIRE_OK);
+      pullwire_message_consume(receive_message());
+    }
+    take_outcomes();
+    std::pair state(sender, 0);
+    const auto handle_event = [](void* context, const pullwire_event* event) {
+      auto& [handle, report_count] = *static_cast<decltype(state)*>(context);
+      if (event->kind == PULLWIRE_EVENT_OUTBOX_BEHIND && ++report_count == 1) {
+        pullwire_sender_acknowledge_reports(handle);
+      }
+    };
+    pullwire_sender_poll_events(sender, handle_event, &state);
+    pullwire_sender_free(std::exchange(sender, nullptr));
+    return state.second;
+  };
+  EXPECT_EQ(count_reports("first"), 0);
+  EXPECT_EQ(count_reports("second"), 2);
+  EXPECT_EQ(count_reports("second"), 2);
+}
+
 }  // namespace
 }  // namespace pullwire

@@ -183,6 +183,8 @@ pullwire_status pullwire_sender_poll_completions(pullwire_sender* sender, int64_
                                                  void* context);
 pullwire_status pullwire_sender_poll_events(pullwire_sender* sender,
                                             pullwire_event_callback callback, void* context);
+/* Acknowledges all polled reports. It does nothing while the callback of a poll has yet to get
+ * one of them, so that callback can call it after each report. */
 pullwire_status pullwire_sender_acknowledge_reports(pullwire_sender* sender);
 /* Returns a level-triggered descriptor. The sender owns it; do not read or close it. */
 int pullwire_sender_get_descriptor(const pullwire_sender* sender);
