@@ -77,6 +77,7 @@ void* DriverConnection::get_native_handle() {
 
 Result<std::vector<sql::Row>> DriverConnection::run_statements(
     Statements statements, const sql::WaitCallback& handle_wait) {
+  clear_ambiguous_error();
   // An abort makes the application's statement fail with any error.
   if (const Status status = session_.get_status(); !status) {
     return status.error();

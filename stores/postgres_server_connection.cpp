@@ -52,7 +52,8 @@ void ServerConnection::set_statement_error(ErrorReport report) {
 
 std::optional<Error> ServerConnection::take_statement_error() {
   const std::optional<ErrorReport> report = std::exchange(statement_error_, std::nullopt);
-  return report ? std::optional(record_error(*report)) : std::nullopt;
+  // The loss of the connection is a later error.
+  return report && !is_closed_by_server() ? std::optional(record_error(*report)) : std::nullopt;
 }
 
 Status ServerConnection::check_deferred_constraints() {

@@ -49,6 +49,8 @@ class ServerConnection : public sql::Connection {
   const sql::Statement* get_transaction_settings() const {
     return transaction_settings_ ? &*transaction_settings_ : nullptr;
   }
+  /// Call it before statements run, which may fail without an error of the server.
+  void clear_ambiguous_error() { has_ambiguous_error_ = false; }
   /// Call it for each failed statement.
   Error record_error(const ErrorReport& report);
   /// Returns the SQLSTATE of the last error.

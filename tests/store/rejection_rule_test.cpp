@@ -49,6 +49,26 @@ TEST_P(RejectionRule, ItStandsAfterAnErrorThatAValueMayHaveCaused) {
   EXPECT_EQ(wait_for_outcome(), Outcome::rejected);
 }
 
+TEST_P(RejectionRule, ATimeoutOverridesItAlsoAfterAnotherError) {
+  run_script("CREATE EXTENSION pgcrypto");
+  backend_.store_options.statement_timeout = 2s;
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
+    const Message& message = *messages.front();
+    // The server reports no error before the consumer gives up.
+    transaction.execute("SET LOCAL statement_timeout = 0");
+    if (!transaction.query(message.tag() == 1 ? "SELECT pgp_sym_decrypt('no ciphertext', $1::text)"
+                                              : "SELECT pg_sleep($1)::text",
+                           message.delivery_count() == 1 ? 60 : 0)) {
+      transaction.reject(message, 7, "the statement has failed");
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  EXPECT_EQ(wait_for_outcome(), Outcome::rejected);
+  send_message(connection_, 2);
+  EXPECT_EQ(wait_for_outcome(), Outcome::delivered);
+}
+
 TEST_P(RejectionRule, AMissingTableOverridesIt) {
   send_to_rejecting_consumer("INSERT INTO entries VALUES (1)");
   expect_delivery_after("CREATE TABLE entries (tag BIGINT)");
