@@ -45,7 +45,9 @@ struct SenderOptions {
   /// A message is flagged as a possible repeat if another start may have used its tag. A directory
   /// outbox also accepts the tags of a connection or a group in their order: a send waits behind a
   /// waiting lower tag, and returns `invalid_argument` for a lower tag that was never sent before.
-  /// Set it to false if tags are hashes, start again, or reach `send` in any order.
+  /// Set it to false if tags are hashes, start again, or reach `send` in any order. With false and
+  /// `explicit_acknowledgement`, a directory outbox flags every message of a connection from its
+  /// `outbox_behind` until `acknowledge_reports`.
   bool increasing_tags = true;
   /// Without it, a route whose UDP is blocked, throttled or too small also gets a TCP path.
   bool udp_only = false;

@@ -1,5 +1,5 @@
 // An aggregator that rejects every message with one code, and prints a line for each.
-// With CODE 0 it consumes them instead.
+// With CODE 0 it consumes them instead, and prints 1 for a flagged one and otherwise 0.
 //
 // Usage: reject_messages CERTIFICATE KEY AUTHORITY HOST:PORT CODE
 #include <iostream>
@@ -24,6 +24,7 @@ int main(int argument_count, char** arguments) {
       std::cout << "rejected\n" << std::flush;
       message->reject(code, "unknown account");
     } else {
+      std::cout << message->redelivered() << '\n' << std::flush;
       message->consume();
     }
   }

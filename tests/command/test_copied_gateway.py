@@ -2,7 +2,7 @@
 
 import os
 
-from command_case import wait_until
+from command_case import BIN_DIRECTORY, wait_until
 from transfer_case import MIB, TransferCase, list_outcomes
 
 
@@ -99,6 +99,52 @@ class CopiedGatewayTest(TransferCase):
         self.assertEqual((north_run.split()[0], south_run.split()[0]), ("north", "south"))
         self.assertNotEqual(north_run.split()[1], south_run.split()[1])
         self.assertEqual(repeats, [f"north {north_run.split()[1]} 1"])
+
+
+class RestoredSpoolTest(TransferCase):
+    """The backup has an empty outbox, so that every file of its spool is a new message."""
+
+    OPTIONS = ("--raw", "--remove", "--outbox=out", "spool")
+
+    def setUp(self) -> None:
+        super().setUp()
+        # This aggregator has no history, so only the sender can flag a file.
+        program = BIN_DIRECTORY / "reject_messages"
+        self.aggregator = self.start_program(
+            program, *self.list_pem_files("agg"), self.address, "0"
+        )
+        self.write_file("spool/first", b"first")
+        self.send_files(*self.OPTIONS)
+        for name in "ab":
+            self.write_file(f"spool/{name}", name.encode())
+        self.run_program("sh", "-ec", "mkdir backup; cp -a spool out backup")
+        self.send_files(*self.OPTIONS)
+        self.run_program("sh", "-ec", "rm -r spool out; cp -a backup/* .")
+
+    def read_flags(self) -> str:
+        return "".join(self.aggregator.read_output().split())
+
+    def test_restored_files_are_flagged_after_a_drain(self) -> None:
+        sender = self.start_sender("--raw", "--outbox=out", "-")
+        sender.wait_for_error("outbox_behind")
+        sender.stop()
+        self.send_files("--outbox=out")
+        self.send_files(*self.OPTIONS)
+        self.write_file("spool/new", b"new")
+        self.send_files(*self.OPTIONS)
+        self.assertEqual(self.read_flags(), "000" + "11" + "0")
+
+    def test_watcher_flags_the_restored_files_and_then_stops_flagging(self) -> None:
+        with open(self.directory / "spool/b", "ab"):
+            self.start_sender(*self.OPTIONS, "--watch")
+            self.send_watched_file("during")
+        wait_until(lambda: not os.listdir(self.directory / "spool"))
+        self.send_watched_file("new")
+        self.assertEqual(self.read_flags(), "000" + "111" + "0")
+
+    def send_watched_file(self, name: str) -> None:
+        path = self.write_file(name, name.encode()).rename(self.directory / "spool" / name)
+        wait_until(lambda: not path.exists())
 
 
 class RestoredVersionTest(TransferCase):

@@ -74,9 +74,11 @@ class SendCommand final : public Command {
     Output::start_writer_threads(settings_.is_watching);
     check_paths();
     settings_.sender.uplinks = list_uplinks(settings_.sender);
-    // `receive` flags a repeated file from its history, but other aggregators have none.
+    // `receive` flags a repeated file from its history, but other aggregators have none. A drain
+    // leaves the report to the next run with inputs.
     settings_.sender.has_explicit_acknowledgement =
-        !settings_.sender.outbox.empty() && (settings_.is_raw || !settings_.group_name.empty());
+        !settings_.sender.outbox.empty() &&
+        (settings_.is_raw || !settings_.group_name.empty() || settings_.paths.empty());
     const auto report_hidden = [&](const std::filesystem::path& path) {
       output.print_diagnostic(
           LogLevel::warning,

@@ -664,6 +664,9 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
 }
 
 void AttachHistory::report_outbox_behind() {
+  if (context_.flags_until_acknowledgement()) {
+    ledger_.flag_tags_through(UINT64_MAX);
+  }
   Event event{.kind = EventKind::outbox_behind,
               .peer_name = connection_name_,
               .settled_tags = state_.outbox_behind->settled_tags};
@@ -701,6 +704,9 @@ bool AttachHistory::acknowledge_reports(Instant now) {
   state_.is_report_acknowledged |= acknowledges_behind;
   if (acknowledges_behind) {
     state_.further_tags.clear();
+    if (context_.flags_until_acknowledgement()) {
+      ledger_.flag_tags_through(std::nullopt);
+    }
   }
   if (acknowledges_loss || acknowledges_behind) {
     store_state(now);
