@@ -122,10 +122,15 @@ TEST_F(BlockedWriteTest, AWorkerThatAlwaysHasMessagesLetsABlockedWriteRun) {
     send_message(connection_, tag);
   }
   wait_for_call();
+  // A recall that starts between two calls then reaches the log only during the next one.
+  ASSERT_TRUE(backend_.execute_sql(R"(
+    ALTER FUNCTION pullwire_append_at_end RENAME TO append_at_once;
+    CREATE FUNCTION pullwire_append_at_end(log_key BYTEA, entry BYTEA) RETURNS void AS
+      'BEGIN PERFORM pg_sleep(0.1); PERFORM append_at_once(log_key, entry); END' LANGUAGE plpgsql)"));
   send_expired(connection_, kMessageCount);
   bool has_expired = false;
   while (!has_expired && ended_call_count_ < kMessageCount - 1) {
-    std::this_thread::sleep_for(200ms);
+    std::this_thread::sleep_for(300ms);
     end_call();
     wait_for_call();
     for (const Completion& completion : sender_.poll_completions(0s)) {
