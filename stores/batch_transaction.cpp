@@ -1,6 +1,7 @@
 #include "batch_transaction.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "application_calls.hpp"
 
@@ -152,8 +153,11 @@ bool BatchTransaction::apply_without_commit(const ApplyFunction& apply) {
 
 void BatchTransaction::call_apply(const ApplyFunction& apply) {
   std::vector<const Message*> messages;
-  for (const PendingMessage* pending : batch_) {
+  for (PendingMessage* pending : batch_) {
     if (pending->receipt.verdict != Verdict::rejected) {
+      if (std::exchange(pending->was_passed_to_apply, true)) {
+        pending->message.set_redelivered();
+      }
       messages.push_back(&pending->message);
     }
   }

@@ -21,6 +21,8 @@ struct PendingMessage {
   bool may_be_blocked = false;
   /// Whether it has had a transaction of its own since the consumer received it.
   bool was_tried_alone = false;
+  /// Whether `apply` has got it since the consumer received it.
+  bool was_passed_to_apply = false;
 };
 
 }  // namespace pullwire::sql

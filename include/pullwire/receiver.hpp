@@ -133,7 +133,8 @@ class PULLWIRE_API Message {
   bool ordered() const;
   /// Counts the hand-overs, this one included, since this receiver took the connection.
   std::uint32_t delivery_count() const;
-  /// Whether this or another receiver may have handed the message over before.
+  /// Whether this or another receiver may have handed the message over before. In a consumer, an
+  /// earlier call of `apply` with the message counts too.
   bool redelivered() const;
   /// For an application that queues messages before it acts on them: whether, since the hand-over,
   /// the sender has cancelled the message or let it expire. Releasing it completes that.
@@ -168,6 +169,8 @@ class PULLWIRE_API Message {
   /// Settles the message with the verdict of `receipt`, which the application has committed.
   /// Returns false, and does nothing, if `receipt` was not made for this message.
   bool settle_committed(const Receipt& receipt);
+  /// For use inside the library. Sets `redelivered()` before a consumer repeats a call of `apply`.
+  void set_redelivered();
 
  private:
   Delivery& get_delivery() const;

@@ -102,6 +102,36 @@ TYPED_TEST(ConsumerTest, ARejectedMessageLeavesNoRow) {
   EXPECT_EQ(this->query_value("SELECT sum(tag) FROM ledger"), "41");
 }
 
+TYPED_TEST(ConsumerTest, EachRepeatedCallOfApplyIsFlagged) {
+  constexpr std::uint64_t kMessageCount = 40;
+  std::array<std::atomic<int>, kMessageCount> call_counts{};
+  std::atomic<int> repeat_count = 0;
+  std::atomic<int> unflagged_count = 0;
+  for (std::uint64_t tag = 0; tag < kMessageCount; ++tag) {
+    send_message(this->connection_, tag);
+  }
+  // A failure splits the batch, and a rejection repeats it.
+  const auto consumer =
+      this->open_scoped_consumer({.apply = [&](sql::Transaction& transaction, Messages messages) {
+        for (const Message* message : messages) {
+          const bool is_repeat = call_counts.at(message->tag())++ != 0;
+          repeat_count += is_repeat ? 1 : 0;
+          unflagged_count += message->redelivered() ? 0 : 1;
+          EXPECT_TRUE(!is_repeat || message->redelivered()) << "tag " << message->tag();
+          if (message->tag() == 10) {
+            transaction.reject(*message, 7, "bad");
+          } else if (message->tag() == 30 && message->delivery_count() == 1) {
+            transaction.execute("SELECT * FROM missing_table");
+          }
+        }
+        return insert_messages(transaction, messages);
+      }});
+  collect_completions(this->sender_, kMessageCount);
+  EXPECT_GT(repeat_count, 0);
+  EXPECT_GT(unflagged_count, 0);
+  EXPECT_EQ(this->query_value("SELECT count(*) FROM ledger"), "39");
+}
+
 TYPED_TEST(ConsumerTest, AnIgnoredErrorOrARollbackIsNoCommit) {
   this->open_consumer({.apply = [](sql::Transaction& transaction, Messages messages) {
     const std::uint32_t count = messages.front()->delivery_count();

@@ -71,6 +71,10 @@ bool Message::redelivered() const {
   return get_delivery().is_redelivered;
 }
 
+void Message::set_redelivered() {
+  get_delivery().is_redelivered = true;
+}
+
 bool Message::is_cancelled() const {
   return !inbox_->is_inherited() && get_delivery().has_pending_cancellation();
 }
