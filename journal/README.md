@@ -42,6 +42,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Expiry: only the sender withdraws](expiry.md) | Current |
 | [Reserved headers and the library's own refusals](size-limit-and-refusals.md) | Current |
 | [The receipt store records each move to a new stream](stream-moves.md) | Current |
+| [One owner for each stored connection, and one truth for each group](connection-owners.md) | Current |
 
 ## Congestion control and scheduling
 
@@ -97,6 +98,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The receipt log](receipt-log.md) | Current |
 | [The transactional consumer](transactional-consumer.md) | Current, except for its receiving thread |
 | [Joined inserts, kept plans and the consumer in each interface](joined-inserts.md) | Current |
+| [Checking what `apply` has written](write-checks.md) | Current |
 | [The consumer on an application's SQL driver](sql-driver.md) | Current |
 | [Workers that receive their own connections](consumer-partitions.md) | Current |
 | [The audit log](audit-log.md) | Its rule for gaps is superseded by [audit-closed-gaps](audit-closed-gaps.md) |

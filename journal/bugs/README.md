@@ -16,6 +16,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The audit log said `delivered` for messages that were never handed over](audit-records-fenced-messages.md) | `RecordedOutcomes.FencedMessageThatWasNeverHandedOverHasNoRecord` |
 | [The audit log listed no gap after a restore into a running endpoint](audit-restore-with-equal-numbers.md) | `AuditPathChange.RestoredLogWithEqualBlockNumbersHasAGap` |
 | [Renaming the audit directory deleted the log and blocked the exit](moved-audit-directory.md) | `AuditPathChange.*` |
+| [A gap of the audit log ended before it began](audit-gap-reversed.md) | `AuditFiles.ACrashGapCoversTheLostRecordsIfTheNextStartHasAnEarlierClock` |
 
 ## Bindings and examples
 
@@ -62,6 +63,19 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Forked children shared their parent's pooled connections](sql-pool-shared-after-fork.md) | `PostgresStore.AForkedChildUsesConnectionsOfItsOwn` |
 | [A forked child confirmed messages into a deleted WAL](sqlite-store-in-forked-child.md) | `SqliteFiles.AForkedChildOpensOnlyADatabaseThatItsParentHadClosed` |
 | [A receipt store without RTTI crashed the receiver](store-without-rtti-crashes.md) | `StoreWithoutRtti.AReceiverDeliversWithIt` |
+| [Go's `Send` outlasted its context by seconds on a hung disk, and then sent](aborts-wait-for-hung-disk-in-turn.md) | `test_aborts_do_not_each_wait_for_a_hung_disk` |
+| [A signal handler that raised made an `AsyncSender` drop outcomes](asyncio-interrupt-loses-outcomes.md) | `test_interrupt_at_any_call_loses_no_outcome` |
+| [An asyncio `send` outlasted the start of a close, or raised although it sent](asyncio-send-after-close-or-without-threads.md) | `test_close_refuses_a_send_that_waits_for_space` |
+| [A negative delay in C stopped a connection for 100 years](c-negative-release-delay.md) | `CApi.NegativeReleaseDelayCountsAsZero` |
+| [The Go and Java gateways exited with 0 after a failure](example-gateways-exit-with-zero.md) | `tests/runtimes/test_gateways.py` |
+| [Go's `Consume` returned `ErrClosed` for a message that was then delivered](go-consume-error-is-delivered.md) | `TestConsumeThatFailsDuringCloseHasNoEffect` |
+| [Go stored an empty payload as NULL](go-empty-payload-is-null.md) | `TestAnEmptyPayloadIsNotStoredAsNull` |
+| [Go reported the end of the outcomes while the handler still had some](go-outcomes-end-early.md) | `TestReceiveCompletionWaitsForTheHandler` |
+| [A Go receiver acknowledged a report whose handler had panicked](go-report-acknowledged-after-panic.md) | `TestAcknowledgementOmitsAReportWhoseHandlerHasPanicked` |
+| [`Shutdown` in a Go consumer's `HandleEvent` never returned](go-shutdown-in-event-handler-hangs.md) | `TestHandleEventMayShutDownItsConsumer` |
+| [With a full heap, a Java `send` threw although it had sent, and `close` hung](java-full-heap-send-and-close.md) | `FullHeapSendTest` |
+| [Python acknowledged a report whose handler had raised or was still running](python-report-acknowledged-unhandled.md) | `tests/python/test_event_handlers.py` |
+| [A Python loop over single receives reordered messages after an exception](python-single-receive-reorders.md) | `test_loop_over_single_receives` |
 
 ## Certificates and reloads
 
@@ -111,6 +125,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [An idle receiver never reported that its store had recovered](storage-failing-while-idle.md) | `HealthRecovery.FailedAttachNeedsNoLaterAttach` |
 | [A name with nearly 4,096 streams in use could not attach again](streams-counted-twice.md) | `SenderLimitsTest.AConnectionAtTheStreamLimitAttachesAgain` |
 | [The gateway's unit could write no outbox](unit-cannot-write-outbox.md) | `test_units_can_write_the_directories_of_the_example_files` |
+| [`pullwire fleet` lost a gateway's last tag after a changeover to lanes](fleet-omits-last-tag.md) | `FleetTest.AReportHasTheLastTagOfARemovedMember` |
 
 ## Expiry and retries
 
@@ -154,6 +169,10 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A former member stayed in its group after a direct `connect`](former-member-stays-in-group.md) | `GroupStoreTest.MemberThatWasConnectedByItselfHasLeftTheGroup` |
 | [A removed member handed a key's older messages over after a newer one](removed-member-reorders-key.md) | `GroupRestartTest` |
 | [A removed member stayed down in the statistics](removed-member-stays-down.md) | `GroupTest.RemovedMemberLeavesTheStatisticsOnceItHasDrained` |
+| [Two running copies of an outbox split its connections](copies-split-a-group.md) |  |
+| [`Group::flush` waited for messages that were accepted after the call](group-flush-waits-for-later-message.md) | `GroupTest.FlushIgnoresALaterMessageOfAnotherConnection` |
+| [A group lost its last tag, its order or stored messages when a connection changed its owner](group-loses-a-connection.md) | `ConnectionOwnerTest` |
+| [The first high message went to a store that its connection had refused](urgent-lane-in-another-store.md) | `ConnectionOwnerTest.FirstUrgentMessageTakesTheStoreOfItsConnection` |
 
 ## Memory and scheduling
 
@@ -215,6 +234,14 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A message whose `send` had timed out was delivered after the next start](timed-out-send-delivered.md) | `StalledDiskTest.MessageWhoseSendTimedOutIsNotRecovered` |
 | [Verdicts became `unknown` after a slow disk, a reconnect and a kill](unsynced-outcomes-trimmed.md) | `KeptReceipts.OnlySyncedOutcomesAreTrimmed` |
 | [`send --outbox` acknowledged outcomes that it had not written](unwritten-outcome-acknowledged.md) | `test_outcome_behind_a_full_pipe_is_reported_by_the_next_run` |
+| [A cut outbox of release 0.1.0 opened without a report](cut-old-outbox-unreported.md) | `EarlierOutboxFormat.NoCutLosesAnythingWithoutAReport` |
+| [Damage lost the batches of one lane below the last tag of another, and named none](damage-hides-other-lanes.md) | `LostLaneTest` |
+| [A `storage_damaged` report was erased before the application had handled it](damage-report-acknowledged-by-poll.md) | `AttachRuntimeTest.DamageReportComesUntilItIsAcknowledged` |
+| [High messages exceeded `Outbox::max_size`](high-messages-exceed-max-size.md) | `PriorityTest.BothClassesTogetherStayWithinMaxSize` |
+| [A restart after `last_stored_tag` skipped a batch that had not been accepted yet](last-tag-skips-waiting-send.md) | `TagOrderTest` |
+| [A moved outbox lost its backlog in a power loss, although it was open](moved-outbox-loses-segments.md) | `UnsyncedCopySurvivesAPowerLossOnceItIsOpen` |
+| [A second abort of an unstored message answered that it was stored](repeated-abort-reports-stored.md) | `StalledDiskTest.RepeatedAbortHasTheSameResult` |
+| [After a timed-out `send` and a kill, `last_stored_tag` named an older batch](withdrawal-gives-older-last-tag.md) | `OutboxOpeningTest.WithdrawalLeavesTheLatestOrTheHighestOfTheOtherTags` |
 
 ## Paths and congestion
 
@@ -286,6 +313,19 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The TCP timeout ended a connection whose server was only busy](tcp-timeout-ends-slow-statement.md) | `ConsumerProgress.TheTcpTimeoutDoesNotEndAPayloadThatWaitsBehindASlowStatement` |
 | [The unused result of `execute` failed its transaction](unused-result-fails-transaction.md) | `PostgresVerdict.TheUnusedResultOfAStatementMayHaveAnyType` |
 | [A worker that could not connect raised no event](worker-outage-unreported.md) | `ConsumerProgress.AWorkerThatCannotConnectRaisesStorageFailed` |
+| [`Consumer::close` in a callback aborted the process](consumer-close-in-callback-aborts.md) | `ConsumerTest.ItsOwnCallbacksCannotCloseIt` |
+| [Rows of foreign and unlogged tables were repeated or lost](foreign-and-unlogged-tables.md) | `tests/store/write_check_test.cpp` |
+| [A former owner stopped all gateways of the new owner](former-owner-blocks-new-owner.md) | `ReceiptLog.OnlyTheOwnersWritesAndCheckoutsLockTheConnection` |
+| [`insert_row` had other results than `execute`](joined-rows-differ-from-execute.md) | `LineNumberTest` |
+| [A statement that stayed prepared stored wrong values](kept-statement-stores-wrong-value.md) | `TestAMigratedColumnGetsExactValues` |
+| [A consumer that was short of memory rejected valid messages](lack-of-memory-rejects-messages.md) | `AllocationRule.AParameterThatFindsNoMemoryRejectsNothing` |
+| [With the simple protocol of pgx, a NUL in a text stopped its connection](nul-in-simple-protocol.md) | `TestATextWithANulIsRejectedBehindATransactionPooler` |
+| [Behind a pooler, the consumer changed other clients' sessions and read their state](pooler-shares-session-state.md) | `tests/store/transaction_pooler_test.cpp` |
+| [After a failed statement, `reject` was final in Go and Java, and ignored with libpq](reject-after-failed-statement.md) | `tests/store/rejection_rule_test.cpp` |
+| [A PostgreSQL store took messages before its restore was complete](store-resumes-during-restore.md) | `PostgresDump.*` |
+| [Behind a pooler, a takeover hung or ended another client's transaction](takeover-watches-wrong-process.md) | `PostgresTermination.BehindATransactionPoolerATakeoverEndsOnlyItsOwnBlocker` |
+| [A takeover's termination got no connection, or blocked the takeover](termination-blocks-its-takeover.md) | `PostgresPool.ConcurrentTakeoversLeaveOneOfTwoConnectionsForTheTermination` |
+| [One waiting write stopped a whole member, and was reported as an outage](write-races-with-slow-apply.md) | `BlockedWriteTest` |
 
 ## Reverts, restores and repeats
 
@@ -353,6 +393,16 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Unused tags were flagged after an upgrade of the store](upgrade-flags-unused-tags.md) | `KeptReceipts.UpgradeFlagsFromTheLowestTagOnlyIfEveryTagIsKnown` |
 | [A late receipt stops an aggregator of 0.1.0 (partly open)](upgrade-stalls-old-aggregator.md) | `Migration.*KeepsALateReceiptAndRestoresTheFence` |
 | [The library had the version number of the incompatible first release](version-of-the-first-release.md) | See the page |
+| [An acknowledgement erased a report that the handler had not got](acknowledgement-covers-unhandled-report.md) | `ConsumerReportTest` |
+| [Thousands of applied batches ended as `unknown` after a gateway's kill](applied-batches-end-as-unknown.md) | `FingerprintBoundTest.DigestProvesTheVerdictsBeyondTheBoundOfAReply` |
+| [The manual's recipes lost or repeated money](manual-loses-money.md) | `test_payment_procedures.py` |
+| [A new or restored store gave `not_delivered` for a message that had taken effect](missing-receipt-in-another-store.md) | `MixedReceiversTest` |
+| [Giving an outbox a name made committed messages `unknown`](naming-an-outbox-gives-unknown.md) | `ReceiptLog.AnOutboxThatGetsANameHasTheFingerprintOfAClaimDuringItsAttach` |
+| [A group did not flag the resubmission of a recovered message](recovered-tag-unflagged.md) | `ConnectionOwnerTest.TagOfARecoveredMessageIsFlaggedOnAnotherConnection` |
+| [A reverted sender repeated messages without a flag, or reported them as `not_delivered`](revert-hides-transmission.md) | `RevertFlagTest` |
+| [An ordered message could commit after its successors](successor-passes-unstored-verdict.md) | `RefusalOrderTest` |
+| [An unnamed backup that was restored under a name never attached](two-contest-marks.md) | `Configurations/RegressionSeedTest` |
+| [A wiped outbox that got a name booked its batches again, unflagged and unreported](wiped-outbox-gets-name.md) | `ConnectionOwnerTest.WipedOutboxThatGetsANameIsBehind` |
 
 ## SQLite
 
@@ -372,6 +422,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A busy SQLite consumer starved the store's other writers](sqlite-writer-starved.md) | `SqliteFiles.ConsecutiveTransactionsLetAWaitingWriterPass` |
 | [A stale SQLite connection destroyed later commits when it closed](stale-sqlite-connection-closes.md) | `SqliteRestore.ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue` |
 | [Tag writes kept SQLite's write lock from the application](tag-writes-starve-sqlite-application.md) | `SqliteFiles.ATagWriteLeavesTheLockFreeForAsLongAsThePreviousOneHeldIt` |
+| [In SQLite, the repair of an older violation hid a new one](sqlite-repair-hides-violation.md) | `test_repair_of_an_older_violation_hides_no_new_one` |
 
 ## Tests and checkers
 
@@ -383,6 +434,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [No test of the simulator noticed an ignored incarnation](incarnation-test-cannot-fail.md) | See the page |
 | [The simulator's oracle took a clone's outcome for the original's](oracle-counts-outcome-of-clone.md) | `RegressionSeedTest` |
 | [The test of a stalled transmit queue failed on busy CPUs](stalled-queue-test-depends-on-cpu.md) | See the page |
+| [Tests of the stores failed now and then](store-tests-fail-intermittently.md) |  |
 
 ## The command
 
@@ -445,3 +497,10 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A power loss brought back an older or empty source](unsynced-source.md) | `test_source_is_synced_before_it_is_sent_and_its_removal_afterwards` |
 | [A file in an outbox of 0.1.0 was imported twice after the upgrade](upgrade-sends-file-twice.md) | `test_file_in_an_outbox_of_the_first_release_is_not_sent_twice` |
 | [The retry of a watched file replaced another input](watched-retry-overwrites-input.md) | `test_retry_of_a_watched_input_does_not_replace_another_input` |
+| [A copied spool sent its pending raw files again, under other tags](copied-raw-spool-sent-twice.md) | `tests/command/test_copied_gateway.py` |
+| [`--credentials` lost against a configured certificate](credentials-argument-ignored.md) | `test_credentials_argument_overrides_a_configured_certificate` |
+| [Messages for a former receiver stopped `send` for good](former-receiver-fills-outbox.md) | `test_messages_for_a_former_receiver_leave_room_in_the_outbox` |
+| [`send` forgot the outcome of a file that stayed, and sent it again](outcome-forgotten-while-source-stays.md) | `tests/command/test_retained_sources.py` |
+| [A directory that a reload had removed was still emptied](removed-path-still-emptied.md) | `test_reload_drops_the_waiting_files_of_a_removed_directory` |
+| [A restored spool was booked again without a flag](restored-spool-unflagged.md) | `RestoredSpoolTest` |
+| [`send` exited with 0 after the receiver had lost its files](send-ignores-lost-receipts.md) | `test_file_that_the_receiver_loses_during_the_run_is_a_failure` |
