@@ -14,12 +14,12 @@ connection = sender.connect("agg", [address])
 connection.send(b"x")
 os.remove("ready")
 flush, timeout_count = pullwire._native.PendingFlush(sender), 0
-for message_id in [connection.try_send(b"x") for _ in range(2000)]:
+for message_id in [connection.try_send(b"x") for _ in range(100)]:
     try:
         flush.withdraw_unstored_message(message_id)
     except pullwire.Timeout:
         timeout_count += 1
-print(timeout_count, flush=True)
+print(timeout_count, sender.get_statistics().health.storage_failing, flush=True)
 os._exit(0)
 """
 
@@ -32,6 +32,6 @@ class HungDiskTest(EndpointCase):
         prefix[1] = prefix[1].replace("=", f"={os.environ.get('LD_PRELOAD', '')}:")
         command = sys.executable, "-c", PROLOGUE + SCRIPT, self.address
         gateway = self.start_program(*prefix, *command, *self.list_pem_files("gw1"))
-        # A wait of 100 ms for each message would take 200 s.
         self.assertEqual(gateway.child.wait(TIMEOUT), 0, gateway.read_errors())
-        self.assertEqual(gateway.read_output(), "2000\n")
+        # Aborts that each wait would last until the sender declares the disk failed.
+        self.assertEqual(gateway.read_output(), "100 False\n")

@@ -12,14 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
-/** A JVM that sends while it frees a full heap in small steps. */
+/** A JVM that sends with a little more free heap each time. */
 class FullHeapSendTest extends EndpointCase {
-  private static final int MESSAGE_COUNT = 60;
+  private static final int MESSAGE_COUNT = 36;
   private static final int WARM_UP_COUNT = 3;
 
   private record Link(Link next) {}
 
   private static Link ballast;
+  /** Fewer links make each garbage collection shorter. */
+  private static byte[][] blocks;
 
   private static Object sendMessage(Connection connection, SendOptions options) throws Exception {
     if (options.tag() % 3 == 0) {
@@ -29,13 +31,15 @@ class FullHeapSendTest extends EndpointCase {
         ? connection.deliver(PAYLOAD, options) : connection.trySend(PAYLOAD, options);
   }
 
-  private static void fillHeap() {
+  private static void fillHeap(int freeLinkCount) {
     try {
       while (true) {
         ballast = new Link(ballast);
       }
     } catch (OutOfMemoryError error) {
-      ballast = ballast.next();
+      for (int index = 0; index < freeLinkCount; index++) {
+        ballast = ballast.next();
+      }
     }
   }
 
@@ -55,15 +59,17 @@ class FullHeapSendTest extends EndpointCase {
         results[tag] = sendMessage(connection, options[tag]);
       }
       sender.flush(TIMEOUT);
-      fillHeap();
+      blocks = new byte[160][64 << 10];
       for (int tag = WARM_UP_COUNT; tag < MESSAGE_COUNT; tag++) {
+        fillHeap(2 * (tag - WARM_UP_COUNT));
         try {
           results[tag] = sendMessage(connection, options[tag]);
         } catch (OutOfMemoryError | PullwireException error) {
-          ballast = ballast.next().next().next().next();
+          results[tag] = null;
         }
       }
       ballast = null;
+      blocks = null;
       sender.flush(TIMEOUT);
       assertTrue(Arrays.asList(results).contains(null), "no send has failed");
       for (int tag = 0; tag < MESSAGE_COUNT; tag++) {
