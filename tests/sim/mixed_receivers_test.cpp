@@ -70,6 +70,31 @@ TEST_P(MixedReceiversTest, RestoreWithinATransactionalOwnershipKeepsTheProof) {
   EXPECT_EQ(cancel_held_message(11, back_up_transactional_stream()), Outcome::not_delivered);
 }
 
+TEST_P(MixedReceiversTest, LostReplyKeepsTheProof) {
+  back_up_transactional_stream();
+  original_.is_holding = true;
+  original_.send_messages(11, 1);
+  run_for(1s);
+  replace_receiver(true);
+  const auto count_attaches = [&] { return original_.receiver_events[EventKind::connected]; };
+  const auto attach_count = count_attaches();
+  Fabric& fabric = original_.environment.get_fabric();
+  fabric.set_filter([&](const Flow& /*flow*/) {
+    return count_attaches() == attach_count ? std::optional(Duration()) : std::nullopt;
+  });
+  const auto reply_count = original_.sender_events[EventKind::connected];
+  run_for(10s);
+  ASSERT_EQ(count_attaches(), attach_count + 1);
+  ASSERT_EQ(original_.sender_events[EventKind::connected], reply_count);
+  original_.sender.access_core().get_outbox().get_ledger(0).cancel_message(
+      original_.sender.read_clock(), original_.ids.at(11).sequence);
+  restart_sender(true);
+  replace_receiver(true);
+  fabric.set_filter({});
+  run_for(20s);
+  EXPECT_EQ(original_.outcomes.at(11), Outcome::not_delivered);
+}
+
 INSTANTIATE_TEST_SUITE_P(DurableOutbox, MixedReceiversTest, testing::Values(true));
 
 }  // namespace

@@ -74,6 +74,22 @@ TEST_P(DetachedRevertTest, AttachOfTheDiscardedRunFlagsWhatWasAcceptedWithoutASe
   EXPECT_THAT(original_.flags[11], testing::ElementsAre(testing::_, true));
 }
 
+TEST_P(DetachedRevertTest, AckedMessageKeepsItsIdWhenARestoreBringsAnotherHistory) {
+  const lab::DiskImage early_backup = original_.receiver.get_disk().take_snapshot();
+  send_one_by_one(1000, 1);
+  const lab::DiskImage late_backup = replace_store(original_, early_backup);
+  revert_sender();
+  original_.is_holding = true;
+  sending_->send_messages(11, 1);
+  run_for(5s);
+  ASSERT_EQ(original_.held.size(), 1U);
+  replace_store(original_, late_backup);
+  original_.is_holding = false;
+  run_for(10s);
+  EXPECT_THAT(original_.handed_ids[11], testing::ElementsAre(sending_->ids[11]));
+  EXPECT_EQ(sending_->outcomes.at(11), Outcome::unknown);
+}
+
 INSTANTIATE_TEST_SUITE_P(Outboxes, DetachedRevertTest, testing::Bool());
 
 class RevertCloseTest : public RevertTest {

@@ -416,6 +416,13 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
 void AttachHistory::record_detach(Instant last_answer_time) {
   detached_end_ = ledger_.get_progress().next_sequence;
   last_answer_time_ = std::max(last_answer_time_, last_answer_time);
+  SendQueue& queue = ledger_.get_queue();
+  queue.visit_pending_messages({0, queue.get_announced_sequence()},
+                               [&](const OutgoingMessage& message) {
+                                 if (message.was_transmitted && queue.is_acked(message.sequence)) {
+                                   acked_end_ = std::max(acked_end_, message.sequence + 1);
+                                 }
+                               });
 }
 
 void AttachHistory::handle_close() {
@@ -438,6 +445,10 @@ void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply)
   sequences.insert(
       {0, reply.follows_unanswered_attach ? ledger_.get_progress().next_sequence : detached_end_});
   ledger_.flag_sequences(sequences);
+  // Another history may since have taken the id under which a message was handed over.
+  if (reply.follows_unanswered_attach) {
+    state_.former_store_end = std::max(state_.former_store_end, acked_end_);
+  }
   if (context_.is_durable) {
     // A copy of the outbox may have sent whatever is on the disk.
     // A message is older than its time says by as long as the monotonic clock has stood still.
@@ -464,13 +475,14 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
     const IntervalSet confirmed = ledger_.get_confirmed_sequences();
     state_.verdicts.first_sequence = confirmed.empty() ? 0 : confirmed.back().end;
   }
-  for (const StreamRange& range : reply.receipts_lost.value_or(RollbackReport()).lost_ranges) {
-    if (request_.get_listed_end(range.stream_id) != 0) {
-      add_verdict(range.sequences, Verdict::forgotten);
-    }
+  for (const auto& [stream_id, lost] : reply.receipts_lost.value_or(RollbackReport()).lost_ranges) {
+    // A copy of the outbox may have continued the stream, where this one has begun another.
+    add_verdict({lost.begin, std::min(lost.end, request_.get_listed_end(stream_id))},
+                Verdict::forgotten);
   }
   answered_attach_number_ = request_.attach_number;
   last_answer_time_ = Instant::min();
+  acked_end_ = 0;
   if (!reply.group_connections.empty()) {
     group_connections_ = reply.group_connections;
   }

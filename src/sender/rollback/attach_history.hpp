@@ -73,7 +73,8 @@ class AttachHistory {
   bool is_abandoned(std::uint64_t sequence) const {
     return abandoned_sequences_.contains(sequence);
   }
-  /// Returns one past the last message that a receiver with an earlier store may have had.
+  /// Returns one past the last message that a receiver with an earlier store, or an earlier
+  /// state of this one, may have had.
   std::uint64_t get_former_store_end() const { return state_.former_store_end; }
   bool has_reply() const { return answered_attach_number_ != 0; }
   /// Makes the next attach a first one, whose reply is checked for `outbox_behind`. Requires that
@@ -202,6 +203,8 @@ class AttachHistory {
   std::uint64_t detached_end_ = 0;
   /// The highest argument of `record_detach` since the latest reply.
   Instant last_answer_time_ = Instant::min();
+  /// One past the last pending message that the receiver of the latest reply had acked at a detach.
+  std::uint64_t acked_end_ = 0;
   bool has_unsynced_report_ = false;
   IntervalSet abandoned_sequences_;
   /// The latest request that was not a diagnostic.
