@@ -29,7 +29,7 @@ Adding `--group` without a drain sent the spool again, and the drain that the er
 | Store the path, and let the drain delete the file | A gateway that is moved has other paths, and a failed removal still needs a record. |
 | Erase a record when a run does not find its file | A spool that is not mounted yet looks empty. |
 
-**Cost and limits.** A file that is removed at once costs a few hashes and no write. A file that stays costs one empty file in the outbox, and each batch of them one sync.
+**Cost and limits.** A file that is removed at once costs a few hashes and no write. A file that stays costs one empty file in the outbox, and each batch of them one sync. On a heavily loaded machine, `send --remove --outbox` of 3,000 small files took 11.9 to 16.7 s, against 11.3 to 13.6 s before, in three alternating runs.
 If somebody else deletes the source, its record stays for 90 days, and the first copy with the same name, content and time is removed as delivered without being sent.
 An outcome that a killed run left unacknowledged has no name. If it has no input either, a file with a file header is sent again, and `receive` flags it.
 

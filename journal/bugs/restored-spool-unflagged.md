@@ -14,4 +14,4 @@ The header `pullwire-repeat` was no option: a SQL consumer refuses it, so files 
 **Cost and limits.** A new outbox under a known sender name is behind too, so its first files are flagged. So are new files that arrive before the last restored one has an outcome.
 If the restored files are passed to several runs without `--watch`, only the first run flags them.
 
-**Tests.** `RestoredSpoolTest` in `tests/command/test_copied_gateway.py`.
+**Tests.** `RestoredSpoolTest` in `tests/command/test_copied_gateway.py`, and `TagsThatDoNotIncreaseAreFlaggedUntilAnExplicitAcknowledgement`. The simulator does not cover this rule.

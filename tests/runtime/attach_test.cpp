@@ -73,6 +73,15 @@ TEST_F(AttachRuntimeTest, TagsThatDoNotIncreaseCauseNoFlag) {
   EXPECT_THAT(run_gateway(8, {.increasing_tags = false}), testing::IsEmpty());
 }
 
+TEST_F(AttachRuntimeTest, TagsThatDoNotIncreaseAreFlaggedUntilAnExplicitAcknowledgement) {
+  const SenderOptions options{.explicit_acknowledgement = true, .increasing_tags = false};
+  restore_old_outbox();
+  EXPECT_THAT(run_gateway(4, options), testing::ElementsAre(3, 4));
+  EXPECT_THAT(run_gateway(7, options), testing::ElementsAre(5, 6, 7));
+  EXPECT_TRUE(start_and_poll(options, &Sender::acknowledge_reports));
+  EXPECT_THAT(run_gateway(9, options), testing::IsEmpty());
+}
+
 TEST_F(AttachRuntimeTest, OutboxBehindComesUntilAFurtherPollAcknowledgesIt) {
   restore_old_outbox();
   // A receipt of the restored outbox removes the evidence from the store.
