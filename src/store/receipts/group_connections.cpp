@@ -128,8 +128,12 @@ GroupConnections find_group_connections(const AttachOperation& operation,
       continue;
     }
     result.max_former_tag = std::max(result.max_former_tag, max_former_tag);
-    if (!has_left && (is_related || creation_index < first_own_index) &&
-        result.names.size() < kMaxGroupConnectionCount &&
+    // A named outbox reads other outboxes' rows only once, and its own indexes may not count them.
+    const bool is_compared =
+        is_related || creation_index < first_own_index ||
+        !operation.key.outbox_name.starts_with(kUnnamedOutboxPrefix) ||
+        key.connection_name == make_urgent_lane_name(operation.key.connection_name);
+    if (!has_left && is_compared && result.names.size() < kMaxGroupConnectionCount &&
         std::ranges::count(result.names, key.connection_name) == 0) {
       result.names.push_back(key.connection_name);
     }
