@@ -8,8 +8,9 @@ A superseded copy also took an urgent lane that the original had not opened yet.
 **Cause.** Receivers contest each connection by itself, and the sender drew no conclusion for the others from one refusal.
 
 **Fix.** While one connection of a group is superseded, none transmits, and those after it in a fixed order detach. Once it attaches, all are verified again, as after a revert.
-[The design](../connection-owners.md) has the other options, and the fault that the simulator found in the first version. A false refusal now pauses the whole group until the next attach.
+[The design](../connection-owners.md) has the other options, and the two faults that the simulator found in the first version. A false refusal now pauses the whole group until the next attach.
 
-**What remains.** The rule needs a refusal. If the attaches of both copies get no answer at all for 3 s while each has some connections, the later copy flags every message, but the earlier one does not. This was not reproduced.
+**What remains.** A copy stops only once it hears that it has lost a connection. Reading shows two windows, and neither was reproduced. Two copies that start together can both transmit for one round trip.
+And if the attaches of both get no answer for 3 s while each has some connections, the later copy flags every message, but the earlier one does not.
 
 **Test.** The configuration seeds of the simulator run two copies with pauses. They require a flag on every repeat, and that one copy delivers everything.

@@ -1,6 +1,6 @@
 # An unnamed backup that was restored under a name never attached
 
-**Found by** the simulator, seed 2000000000360.
+**Found by** the simulator, in the first seeds that [change the configuration](../connection-owners.md#the-simulator).
 
 **Symptom.** Every attach of one connection was refused as `superseded`, although no other copy was running.
 
@@ -9,4 +9,4 @@ The receiver takes a changed mark for the owner's refutation, and the next attac
 
 **Fix.** `contest_owners` marks all rows at once, and returns one mark that changes if any of them does. Such an attach now waits 1.25 s once.
 
-**Test.** `Configurations/RegressionSeedTest`, with that seed.
+**Test.** The configuration seeds, which catch the planted bug `each_row_has_its_own_contest`.

@@ -326,7 +326,8 @@ void ConfigurationRun::drain_destination(const DestinationConfig& destination,
   };
   gateway.set_acknowledging(true);
   gateway.start_process({destination});
-  run_until(kAttachTime);
+  // Lane 0, the other lanes and the listed connections may each wait for a contest in turn.
+  run_until(checks_new_tag ? 3 * kAttachTime : kAttachTime);
   wait_for_drain();
   if (checks_new_tag) {
     // A receiver reserves, and may flag, the tags within 32 times the latest increase.

@@ -251,7 +251,12 @@ TEST_F(ConnectionOwnerTest, TagOfARecoveredMessageIsFlaggedOnAnotherConnection) 
 
 TEST_F(ConnectionOwnerTest, WipedOutboxFlagsTheTagsOfAConnectionThatHasLeft) {
   // The store first sees the tag 20 after the connection has left.
+  const std::vector<ReceiverAddress> members = members_;
+  for (ReceiverAddress& member : members_) {
+    member.addresses = {get_private_address()};
+  }
   run_fixed_group(false);
+  members_ = members;
   {
     Sender sender = open_gateway();
     send_tag(unwrap_result(connect_member(sender, 1)), {.tag = 100});

@@ -67,6 +67,12 @@ INSTANTIATE_TEST_SUITE_P(
                     930094093),
     testing::PrintToStringParamName());
 
+// See journal/connection-owners.md.
+INSTANTIATE_TEST_SUITE_P(Configurations, RegressionSeedTest,
+                         testing::Values(88100786, 2000000002974, 2000000003748, 2000000005265,
+                                         2000000007376, 2000000103044),
+                         testing::PrintToStringParamName());
+
 // See WorldVariant.
 INSTANTIATE_TEST_SUITE_P(Variants, RegressionSeedTest, testing::Range<std::uint64_t>(960, 980),
                          testing::PrintToStringParamName());
