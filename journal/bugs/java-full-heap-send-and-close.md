@@ -13,4 +13,4 @@ Retrying the allocation would hang a thread that frees the heap itself. A reserv
 
 **Test.** `FullHeapSendTest`.
 
-**Cost.** None.
+**Cost.** None. The id is no longer decoded, so a `send` of 100 bytes took 720 to 800 ns of CPU time instead of 840 to 1,410 ns, in three alternating runs on a loaded machine.

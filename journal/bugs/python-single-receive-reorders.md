@@ -11,4 +11,4 @@
 
 **Test.** `test_loop_over_single_receives`, `test_repeated_async_for` and `test_loop_whose_batch_fails_in_a_slice` in `tests/python/test_failed_loops.py`.
 
-**Cost.** One weak reference for each receive call.
+**Cost.** One weak reference and one check for each receive call. A `receive` and `consume` took 3.4 to 4.0 µs of CPU time instead of 2.5 to 3.3 µs, in three alternating runs on a loaded machine.

@@ -115,7 +115,10 @@ TEST_F(AttachRuntimeTest, DamageReportComesUntilItIsAcknowledged) {
   const auto reports_damage = [&](SenderOptions options,
                                   const std::function<void(Sender&)>& finish) {
     Sender sender = open_durable_sender(std::move(options));
-    connect_sender(sender, receiver_.get_addresses());
+    // `flush` does not wait for messages without records. Until they are settled, as this one
+    // shows, each start finds their damage again.
+    Connection connection = connect_sender(sender, receiver_.get_addresses());
+    send_message(connection, connection.get_recovered_state().last_stored_tag.value_or(0) + 1);
     wait_until([&] {
       for (Message& message : receiver_.receive_batch(1ms)) {
         message.consume();
