@@ -94,6 +94,12 @@ class LabTest : public testing::Test {
   TemporaryDirectory directory_;
 };
 
+TEST_F(LabTest, DurableGatewaysSendBothPriorities) {
+  const nlohmann::json summary = run_without_violation(
+      {"--direct", "--set", "durable=true", "--set", "load.urgent_fraction=0.3"});
+  EXPECT_EQ(summary["messages"]["unconfirmed"], 0);
+}
+
 class EmulatedLabTest : public LabTest {
  protected:
   void SetUp() override {
