@@ -27,9 +27,12 @@ Duration compute_expiry_tolerance(const Process& receiver, Duration age) {
   // docs/message-options.md allows one second, and no host can know of time that it has not
   // counted.
   const Duration since_acceptance = receiver.compute_uncounted_time(age);
-  // A status corrects an earlier stop of the clocks to within its one-way delay.
+  // A status shows an earlier stop of the clocks, unless a round trip and the threshold of
+  // SenderSessionClock cover it. Such a stop adds at most the one-way delay of the status.
   constexpr Duration kMaxStatusDelay = 500ms;
-  const Duration earlier = receiver.compute_uncounted_time(Duration::max()) - since_acceptance;
+  constexpr Duration kMaxHiddenStop = 2 * kMaxStatusDelay + 100ms;
+  const Duration earlier = receiver.compute_uncounted_time(Duration::max(), kMaxHiddenStop) -
+                           receiver.compute_uncounted_time(age, kMaxHiddenStop);
   return 1001ms + since_acceptance + std::min(earlier, kMaxStatusDelay);
 }
 

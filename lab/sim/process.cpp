@@ -44,11 +44,13 @@ void Process::end_suspend(bool is_counted) {
   resume();
 }
 
-Duration Process::compute_uncounted_time(Duration period) const {
+Duration Process::compute_uncounted_time(Duration period, Duration max_length) const {
   const Instant start_time = loop_.get_time() - period;
   Duration total{};
   for (const auto& [begin_time, end_time] : uncounted_suspends_) {
-    total += std::max(end_time, start_time) - std::max(begin_time, start_time);
+    if (end_time - begin_time <= max_length) {
+      total += std::max(end_time, start_time) - std::max(begin_time, start_time);
+    }
   }
   return total;
 }

@@ -42,8 +42,8 @@ class Process {
   /// Returns the total length of the counted suspends.
   Duration get_suspended_time() const { return suspended_time_; }
   /// Returns how much of the last `period` the host has spent in the other suspends that have ended
-  /// since the latest start.
-  Duration compute_uncounted_time(Duration period) const;
+  /// since the latest start, and were no longer than `max_length`.
+  Duration compute_uncounted_time(Duration period, Duration max_length = Duration::max()) const;
 
   /// Runs `callback` after `delay`: later if the process is paused, and never if it dies first.
   void post(Duration delay, Callback callback);

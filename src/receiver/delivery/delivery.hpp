@@ -44,6 +44,8 @@ struct DeliverySource {
   std::atomic<bool> had_nontransactional_owner = false;
   /// The host's suspended time at the latest attach. Any later suspension ends the lease.
   std::atomic<Duration> suspended_time{};
+  /// When a session of the sender last showed that this host's clocks had stopped.
+  std::atomic<Instant> clock_stop_time = Instant::min();
   /// A message of an earlier generation is discarded when it is released.
   std::atomic<std::uint32_t> generation = 0;
   /// While it is set, the shard decides what follows a release, because an earlier message may be
@@ -115,6 +117,8 @@ struct Delivery {
   Instant queue_time;
   /// A boot time. From then on it has expired, and is dropped instead of handed over.
   Instant drop_time = kNever;
+  /// When `drop_time` was computed from the sender's deadline; kNever without a deadline.
+  Instant deadline_arrival_time = kNever;
   /// From its first frame to its last.
   Duration transfer_time{};
   /// `SenderRecord::admission_count` before its admission.
@@ -147,6 +151,10 @@ struct Delivery {
   std::string rejection_reason;
   std::string reply;
 
+  /// Returns whether a stop of the clocks has invalidated `drop_time`. It then counts as passed.
+  bool has_stale_drop_time() const {
+    return deadline_arrival_time <= source->clock_stop_time.load(std::memory_order_relaxed);
+  }
   /// Truncates `reason` to kMaxReasonSize.
   void settle(Settlement kind, Verdict new_verdict, std::uint32_t code = 0,
               std::string_view reason = {});

@@ -144,7 +144,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
       partition.retries.park_delivery(std::move(selection.front()));
       continue;
     }
-    if (to_boot_time(now) >= delivery.drop_time) {
+    if (to_boot_time(now) >= delivery.drop_time || delivery.has_stale_drop_time()) {
       bytes += delivery.get_charge();
       return_released(std::move(selection.front()));
       continue;

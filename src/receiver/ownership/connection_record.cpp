@@ -389,7 +389,8 @@ void ConnectionRecord::finish_release(Instant now, std::unique_ptr<Delivery> del
   // Only the sender cancels an expired message. If it has not expired there, it is pulled again.
   const bool is_resumed = is_active() && delivery->generation == source_.generation &&
                           !follows_dropped_message(*delivery) &&
-                          context_.queue.to_boot_time(now) < delivery->drop_time;
+                          context_.queue.to_boot_time(now) < delivery->drop_time &&
+                          !delivery->has_stale_drop_time();
   if (is_resumed) {
     // A message that has arrived again blocks the later ones only once it is in the queue.
     context_.push_deliveries();

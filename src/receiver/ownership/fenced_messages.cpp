@@ -30,15 +30,17 @@ std::uint64_t FencedMessages::keep_message(Delivery& delivery) {
   }
   // The pool then does not reuse the buffer.
   delivery.payload.share_ownership();
-  connection.messages[delivery.id.sequence] = {.stream_id = delivery.id.stream_id,
-                                               .tag = delivery.tag,
-                                               .payload = delivery.payload,
-                                               .fingerprint = delivery.fingerprint,
-                                               .drop_time = delivery.drop_time,
-                                               .transfer_time = delivery.transfer_time,
-                                               .is_ordered = delivery.is_ordered,
-                                               .has_headers = delivery.has_headers,
-                                               .saved_size = delivery.saved_size};
+  connection.messages[delivery.id.sequence] = {
+      .stream_id = delivery.id.stream_id,
+      .tag = delivery.tag,
+      .payload = delivery.payload,
+      .fingerprint = delivery.fingerprint,
+      .drop_time = delivery.drop_time,
+      .deadline_arrival_time = delivery.deadline_arrival_time,
+      .transfer_time = delivery.transfer_time,
+      .is_ordered = delivery.is_ordered,
+      .has_headers = delivery.has_headers,
+      .saved_size = delivery.saved_size};
   connection.charge += delivery.get_charge();
   return delivery.get_charge();
 }

@@ -29,6 +29,7 @@ class FencedMessages {
     Buffer payload;
     MessageFingerprint fingerprint;
     Instant drop_time;
+    Instant deadline_arrival_time;
     Duration transfer_time{};
     bool is_ordered = true;
     bool has_headers = false;

@@ -21,7 +21,15 @@ std::size_t ConnectionTable::count_outcome_runs() const {
 ReceiverConnection& ConnectionTable::add_connection(
     std::unique_ptr<ReceiverConnection> connection) {
   PW_CHECK(!is_full() && find_connection(connection->get_id()) == nullptr);
+  connection->record_clock_stop(clock_stop_time_);
   return *connections_.emplace_back(std::move(connection));
+}
+
+void ConnectionTable::record_clock_stop(Instant now) {
+  clock_stop_time_ = now;
+  for (const auto& connection : connections_) {
+    connection->record_clock_stop(now);
+  }
 }
 
 void ConnectionTable::remove_connection(Instant now, ReceiverConnection& connection,

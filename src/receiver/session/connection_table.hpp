@@ -26,6 +26,10 @@ class ConnectionTable {
   Status handle_status(Instant now, const StatusFrame& session_status,
                        const ConnectionStatusFrame& status);
 
+  /// Invalidates the deadlines that have arrived until `now`, also for a connection that attaches
+  /// later.
+  void record_clock_stop(Instant now);
+
   /// An account has one memory request at a time, so the connections take turns, and the urgent
   /// lanes go first. `receive_time` is that of the session's latest packet.
   MemoryRequest take_memory_request(Instant now, Instant receive_time);
@@ -66,6 +70,7 @@ class ConnectionTable {
   std::vector<DetachedConnection> detached_;
   /// The part of `SessionProgress::received_bytes` from connections that were removed.
   std::uint64_t former_received_bytes_ = 0;
+  Instant clock_stop_time_ = Instant::min();
   /// The connection that made the latest memory request, and whether that is still unanswered.
   ReceiverConnection* requester_ = nullptr;
   bool has_open_request_ = false;

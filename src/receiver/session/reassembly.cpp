@@ -177,6 +177,7 @@ bool Reassembly::add_frame(Instant now, Instant sender_start_time, const DataFra
     slot.delivery->tag = frame.tag;
     if (const auto deadline = parse_deadline(frame.extensions)) {
       slot.delivery->drop_time = sender_start_time + *deadline + kExpiryMargin;
+      slot.delivery->deadline_arrival_time = now;
     }
   }
   const std::uint64_t new_bytes = slot.contents.get_received_bytes() - previous_bytes;
@@ -210,6 +211,7 @@ bool Reassembly::restore_message(std::uint64_t sequence, const FencedMessages::M
   delivery.tag = message.tag;
   delivery.fingerprint = message.fingerprint;
   delivery.drop_time = message.drop_time;
+  delivery.deadline_arrival_time = message.deadline_arrival_time;
   delivery.transfer_time = message.transfer_time;
   delivery.is_ordered = message.is_ordered;
   delivery.has_headers = message.has_headers;

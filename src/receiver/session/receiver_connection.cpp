@@ -279,6 +279,11 @@ std::optional<Instant> ReceiverConnection::take_echoed_pull_time(
   return status.window_epoch >= timed_epoch_ ? std::exchange(timed_pull_time_, {}) : std::nullopt;
 }
 
+void ReceiverConnection::record_clock_stop(Instant time) {
+  std::atomic<Instant>& stop_time = record_->get_source().clock_stop_time;
+  stop_time = std::max(stop_time.load(), time);
+}
+
 void ReceiverConnection::extend_lease(Instant expiry, Instant earliest_arrival,
                                       Duration extension) {
   status_send_time_ = expiry - kReceiverLease;

@@ -47,6 +47,8 @@ class ReceiverConnection {
   std::optional<Instant> take_acknowledged_time(const ConnectionStatusFrame& status);
   /// If `status` echoes the latest `pull_again`, returns the boot time of that call.
   std::optional<Instant> take_echoed_pull_time(const ConnectionStatusFrame& status);
+  /// Invalidates the deadlines that have arrived until `time`.
+  void record_clock_stop(Instant time);
   /// Until `expiry`, the sender cannot have moved to a receiver with another store.
   /// `earliest_arrival` is when the status would have arrived with the session's shortest delay.
   /// `extension` applies to a sender with one address, and may be negative.

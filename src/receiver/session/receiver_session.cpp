@@ -144,7 +144,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   sender_.input_time = is_keep_alive(packet) ? sender_.input_time : now;
   latest_path_index_ = header.path_index;
   if (packet.status) {
-    update_clocks(datagram.arrival_time);
+    update_clocks(now, datagram.arrival_time);
   }
   const auto wire_size = static_cast<std::uint32_t>(datagram.bytes.size() + kPacketCreditOverhead);
   const bool is_new_route = paths_[header.path_index].handle_packet(
@@ -168,7 +168,7 @@ Status ReceiverSession::handle_datagram(Instant now, const Datagram& datagram) {
   return {};
 }
 
-void ReceiverSession::update_clocks(Instant arrival_time) {
+void ReceiverSession::update_clocks(Instant now, Instant arrival_time) {
   const SenderPacket& packet = context_.packet;
   const StatusFrame& status = *packet.status;
   for (const ConnectionStatusFrame& frame : packet.connection_statuses) {
@@ -181,7 +181,11 @@ void ReceiverSession::update_clocks(Instant arrival_time) {
       }
     }
   }
+  const bool needed_proof = sender_clock_.needs_proof();
   sender_clock_.add_upper_bound(status.timestamp, context_.queue.to_boot_time(arrival_time));
+  if (sender_clock_.needs_proof() && !needed_proof) {
+    connections_.record_clock_stop(now);
+  }
   const Instant expiry = start_time_ + lease_.compute_expiry(status, arrival_time - start_time_);
   // A connection without a status may have moved, while its detach frame was lost.
   for (const ConnectionStatusFrame& frame : packet.connection_statuses) {

@@ -95,7 +95,7 @@ class ReceiverSession {
 
  private:
   /// Takes the evidence of the sender's clock and of its leases from a packet with a status.
-  void update_clocks(Instant arrival_time);
+  void update_clocks(Instant now, Instant arrival_time);
   Status handle_frames(Instant now, const Datagram& datagram, std::uint8_t path_index);
   Status handle_connection_frames(Instant now);
   void handle_duplicate(Instant now, const Datagram& datagram, const PacketHeader& header);

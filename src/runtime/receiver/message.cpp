@@ -85,7 +85,8 @@ bool Message::is_revoked() const {
 
 bool Message::is_expired() const {
   const Instant drop_time = get_delivery().drop_time;
-  return drop_time != kNever && read_clock() + read_suspended_time() >= drop_time;
+  return drop_time != kNever && (read_clock() + read_suspended_time() >= drop_time ||
+                                 get_delivery().has_stale_drop_time());
 }
 
 std::uint64_t Message::epoch() const {
