@@ -39,6 +39,56 @@ TEST_F(KnownConsumerIssue, VerdictWriteFailsOwnRepeatableReadClaim) {
   }
 }
 
+struct NamedDatabaseBackend : PostgresBackend {
+  postgres::StoreOptions make_options() const {
+    return {server.get_connection_string() + " dbname=" + database_name};
+  }
+  Result<Consumer> open_consumer(ConsumerOptions options) const {
+    return postgres::open_consumer(make_options(), std::move(options));
+  }
+
+  std::string database_name = "original";
+};
+
+using KnownCopyIssue = ConsumerTest<NamedDatabaseBackend>;
+
+TEST_F(KnownCopyIssue, SenderReturnsToTheOriginalOfAPromotedCopy) {
+  const auto replace_consumer = [this](const std::string& database_name) {
+    consumer_.reset();
+    backend_.database_name = database_name;
+    open_consumer({.handle_event = [](Receiver& receiver, const Event& event) {
+      if (event.kind == EventKind::receipts_lost) {
+        receiver.acknowledge_lost_receipts(event.peer_name);
+      }
+    }});
+  };
+  ASSERT_TRUE(backend_.execute_sql("CREATE DATABASE original"));
+  replace_consumer("original");
+  send_message(connection_, 1);
+  expect_delivered(sender_, 1);
+  consumer_.reset();
+  ASSERT_TRUE(backend_.execute_sql("CREATE DATABASE copy TEMPLATE original"));
+  backend_.database_name = "copy";
+  ASSERT_THAT(postgres::promote_store(backend_.make_options()), IsOk());
+  replace_consumer("copy");
+  send_message(connection_, 2);
+  expect_delivered(sender_, 1);
+  replace_consumer("original");
+  send_message(connection_, 3);
+  std::vector<Completion> completions;
+  wait_until([&] {
+    completions = sender_.poll_completions(10ms);
+    return !completions.empty() ||
+           std::ranges::any_of(sender_.poll_events(), [](const Event& event) {
+             return event.error && event.error->code == ErrorCode::store_mismatch;
+           });
+  });
+  if (!completions.empty()) {
+    ASSERT_EQ(completions.front().outcome(), Outcome::delivered);
+    GTEST_SKIP() << "expected failure: the original books a message after the promoted copy has";
+  }
+}
+
 struct PooledBackend : PostgresBackend {
   Result<Consumer> open_consumer(ConsumerOptions options) const {
     return postgres::open_consumer({pooler}, std::move(options));
