@@ -18,6 +18,11 @@ last attach presented that token, as after a lost reply. The sender therefore li
 | The sender remembers the kind of each receiver. | It does nothing for a gateway of an earlier release. |
 
 **Cost.** About 20 bytes in an attach request, and one more record in the commit that starts a stream. After an attach of another copy of the outbox, the store cannot tell that from its own restore.
-A flagged withdrawal then ends as `unknown` until the sender's next start. The simulator's oracle accepts that outcome only in a world with a rollback of the store or a copy of the outbox.
+A flagged withdrawal then ends as `unknown` until the sender's next start. The simulator's oracle accepts that outcome only in a world with a rollback of the store or a copy of the outbox,
+or with a start that was killed before it had synced its attach state (seed 991001285). Such a start leaves the same disk as no start, so its attach looks like a copy's. Waiting for that sync would stop the drain of a full disk.
+`ReleasedGroupTest` now expects `unknown` for the withdrawn messages of a 0.2.0 store.
+
+**Tried and not kept.** The same rule was built for the verdicts that release 0.1.0 left without fingerprints. Every upgrade then lost its missed outcomes and their replies, and `ReleasedStoresTest` failed.
+Those verdicts still count, and the guarantees name the case.
 
 **Test.** `MixedReceiversTest`, with four planted bugs. The random worlds still have receivers of one kind.

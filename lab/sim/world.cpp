@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "sender/messages/outbox_scheduler.hpp"
 #include "wire/protocol_limits.hpp"
 
 namespace pullwire::sim {
@@ -179,7 +180,15 @@ void World::start_sender(std::uint32_t index) {
 void World::kill_sender(std::uint32_t index) {
   environment_.trace("S{} stops", index);
   enabled_senders_.erase(index);
-  senders_[index].get_host().kill_process();
+  SenderHost& host = senders_[index].get_host();
+  for (std::uint32_t connection = 0;
+       host.get_process().is_alive() && connection < host.get_core().count_connections();
+       ++connection) {
+    if (!host.get_core().get_outbox().get_ledger(connection).is_attach_state_synced()) {
+      oracle_.record_unsynced_attach_state(index);
+    }
+  }
+  host.kill_process();
   oracle_.record_sender_stop(index);
 }
 
