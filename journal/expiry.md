@@ -46,6 +46,7 @@ So the receiver hands the message over. The outcome stays true, and a sender tha
 A sender's clock that runs fast makes the estimate follow the upper bounds, which include the shortest one-way delay. That delay then adds to the second. This is argued only; the simulator has no drift.
 
 **Checks.** The simulator's oracle bounds every hand-over by the expiry plus one second, plus only the time for which all clocks of that receiver stood still since the message was accepted.
+A stop that a later status shows [invalidates the deadlines](bugs/detected-clock-stop-ignored.md).
 `ConsumerExpiry` queues two table locks in PostgreSQL, which grants them in order, so the worker's claim succeeds exactly between them. A random
 race had shown that fault in only 1 of 20 trials.
 

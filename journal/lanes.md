@@ -62,7 +62,7 @@ All of these runs precede that last change.
 | `elastic-group.toml`, real sockets on 32 cores | 211 ms with 34 s of steal. Invalid: 7,920 ms with 176 s of steal, and a run with 845 s that did not drain, with 127,456 violations whose kinds were not recorded. |
 | `group-failover.toml` with 8 lanes, real sockets on 32 cores | All invalid: 24,941 ms with 22 s of steal, 26,642 ms with 49 s, and a run with 658 s that did not drain, with 46,938 violations whose kinds were not recorded. |
 
-The next section explains the long waits of the real runs.
+The next section explains the long waits of the real runs. Two later runs that did not drain had [only `no_outcome`](bugs/undrained-runs-with-lanes.md).
 
 ## The tail of heavy gateways
 

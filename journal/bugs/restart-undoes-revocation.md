@@ -34,3 +34,7 @@ Three leads of those testers were reproduced and fixed later:
   memory, a restart cannot be told from a first start. `test_revocation_of_a_receiver_outlasts_a_restart_of_the_sender`
 
 A tester of that file found that one failed read erased it. `Sender::open` now fails instead; the same test covers that.
+
+**Without a durable store, no fix exists.** Take two endpoints with the same files and options. One had loaded a newer list, which was then replaced by the older one, and restarts. The other starts for the first time.
+They have the same state, and the revoked peer sends both the same handshake, so they act alike, and the second must admit a certificate that no list of its own names. The first therefore admits it too.
+Lists from other peers would not help, because the revoked one can connect first. Any file that remembered the list would be a durable store, which a receipt directory or a directory outbox already is.
