@@ -41,7 +41,7 @@ an oracle for destinations instead. It found eight faults in the first versions 
 | Seed, above 2,000,000,000,000 | Fault | Fix |
 | --- | --- | --- |
 | 360 | [Two contest marks refused an attach for ever.](bugs/two-contest-marks.md) | One mark covers both rows. |
-| 3339, 4305 | A copy regained its first connection after its hold of 3 s had expired, and transmitted before it had the urgent lane. The other copy then repeated that tag on the lane, unflagged. | The hold starts again when the refusal ends. No seed of the present world is known to fail without it. |
+| 3339, 4305 | A copy regained its first connection after its hold of 3 s had expired, and transmitted before it had the urgent lane. The other copy then repeated that tag on the lane, unflagged. | The hold starts again when the refusal ends. In the present world, seed 10634 fails without it. |
 | 4945 | See the table above. | The tag probe |
 | 2974 | The store took a former group's tag when the connection left. The group's pending messages arrived later, and were repeated unflagged after a wipe. | Each request has the former groups' last tags. |
 | 3748 | A row that another group had only assumed counted as the outbox's oldest, and so hid the connections of its unnamed predecessor. | A row gets its index when it joins the group, and only members count. |

@@ -70,7 +70,7 @@ INSTANTIATE_TEST_SUITE_P(
 // See journal/connection-owners.md.
 INSTANTIATE_TEST_SUITE_P(Configurations, RegressionSeedTest,
                          testing::Values(88100786, 2000000002974, 2000000003748, 2000000005265,
-                                         2000000007376, 2000000103044),
+                                         2000000007376, 2000000010634, 2000000103044),
                          testing::PrintToStringParamName());
 
 // See WorldVariant.
