@@ -8,8 +8,9 @@ bool has_unrecorded_owner(const AttachRequest& request, const ConnectionRow* pre
   if (previous == nullptr) {
     return request.owner_token.has_value();
   }
-  // Release 0.2.0 stored neither a group nor the kind of an owner.
-  if (!previous->group_name) {
+  // Release 0.2.0 stored neither a group nor the kind of an owner. A row whose group was only
+  // assumed has no group name either, but it has an index.
+  if (!previous->group_name && previous->creation_index == 0) {
     return true;
   }
   // If the previous attach has presented the same token, this function has judged it then.
