@@ -84,8 +84,8 @@ struct ReceiverOptions {
   /// The headers that the application understands; see `Header::must_understand`.
   std::vector<std::string> known_headers;
   /// Declares that every receiver of the store applies a message only in a transaction that claims
-  /// its receipt. No cancellation then ends as `unknown`, and a hand-over needs no request to the
-  /// store. A former owner may hand a message over; its claim fails. A Consumer sets it.
+  /// its receipt. Unless a disk is replaced, no cancellation is then `unknown`. A hand-over needs
+  /// no request to the store. A former owner's hand-over fails at its claim. A Consumer sets it.
   bool transactional = false;
   /// Without it, each listen address also takes its TCP port, or logs a warning if that is in use.
   /// TCP connections use at most half of RLIMIT_NOFILE.

@@ -23,6 +23,18 @@ class RefusalOrderTest : public CloneTest {
     return times;
   }
 
+  /// Starts the world, and sends a message that the receiver refuses while its writes wait.
+  void send_unknown_header() {
+    start_world();
+    // Every second start knows the header.
+    world_->kill_receiver(kPrimary);
+    world_->start_receiver(kPrimary);
+    send_messages(kOriginal, 1, 100);
+    world_->finish_work(10s);
+    get_receiver().get_host().pause_store();
+    get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
+  }
+
   /// Lets the receiver's own writes wait, while its application's transactions commit. The next
   /// receiver then has only what those have stored.
   void expect_order_after_a_crash() {
@@ -38,14 +50,7 @@ class RefusalOrderTest : public CloneTest {
 };
 
 TEST_F(RefusalOrderTest, MessageWithAnUnknownHeaderIsNotAppliedAfterItsSuccessor) {
-  start_world();
-  // Every second start knows the header.
-  world_->kill_receiver(kPrimary);
-  world_->start_receiver(kPrimary);
-  send_messages(kOriginal, 1, 100);
-  world_->finish_work(10s);
-  get_receiver().get_host().pause_store();
-  get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
+  send_unknown_header();
   send_messages(kOriginal, 1, 100);
   expect_order_after_a_crash();
 }
@@ -67,14 +72,8 @@ TEST_F(RefusalOrderTest, MessageAtTheDeliveryLimitIsNotAppliedAfterItsSuccessor)
 }
 
 TEST_F(RefusalOrderTest, AdoptedRefusalIsNotAppliedAfterItsSuccessor) {
-  start_world();
-  world_->kill_receiver(kPrimary);
-  world_->start_receiver(kPrimary);
-  send_messages(kOriginal, 1, 100);
-  world_->finish_work(10s);
+  send_unknown_header();
   // The restart fences the write of the refusal, which the next attach then adopts.
-  get_receiver().get_host().pause_store();
-  get_sender().send_message({.size = 100, .headers = {{kNewerHeader, "", true}}});
   world_->run_for(100ms);
   get_database().restart();
   get_receiver().get_host().resume_store();
