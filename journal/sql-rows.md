@@ -62,6 +62,7 @@ writes, and its own commit waits for the replica. While writing that test I foun
 
 It is a hash of the postmaster's start time, the table's file number and the database's id. The start time alone
 misses `pg_restore` into a running server. `VACUUM FULL` also changes it, which costs each sender one attach.
+The number of rows in `pullwire_store` is the hash's seed, so that [a dump which is loaded into another store](bugs/mixed-store-keeps-committing.md) changes it.
 
 ## Several hosts
 

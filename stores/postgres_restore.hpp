@@ -38,7 +38,9 @@ inline constexpr const char* kConfirmRestore = PULLWIRE_RECORD_COMPLETION;
 /// A restore creates a table's primary key after its rows, and refreshes the materialized views
 /// after all data, indexes, triggers and grants. A dump without the marker view is complete if one
 /// transaction has created the table with its key, if an earlier release has since written a
-/// connection's row, or if no session exists that could be restoring it.
+/// connection's row, or if no session exists that could be restoring it. Only the last holds if
+/// the data was loaded after the keys and the view, as by `pg_restore --data-only`. An upgrade
+/// of the schema in this transaction, whose row has the age 0, is no such load.
 /// The first statements keep the tables from being dropped until the transaction ends.
 inline constexpr const char* kVerifySchema = R"(
   DO $$ DECLARE
@@ -46,6 +48,7 @@ inline constexpr const char* kVerifySchema = R"(
     store_oid OID := to_regclass('pullwire_store');
     tables OID[] := ARRAY[store_oid, to_regclass('pullwire_rows'), to_regclass('pullwire_keys')];
     key_age INT;
+    data_age INT;
     marker RECORD;
   BEGIN
     IF (SELECT count(*) FROM pullwire_store) > 1 THEN
@@ -80,23 +83,29 @@ inline constexpr const char* kVerifySchema = R"(
     END IF;
     PERFORM pullwire_verify_location();
     SELECT min(age(xmin)) INTO key_age FROM pg_index WHERE indrelid = ANY(tables) AND indisprimary;
-    SELECT relispopulated, age(xmin) BETWEEN 0 AND key_age AS is_refreshed INTO marker FROM pg_class
+    SELECT nullif(age(xmin), 0) INTO data_age FROM pullwire_store;
+    SELECT relispopulated, age(xmin) BETWEEN 0 AND key_age AS is_refreshed,
+           data_age < least(age(xmin), key_age) AS precedes_data
+    INTO marker FROM pg_class
     WHERE relname = 'pullwire_restore_marker'
       AND relnamespace = (SELECT relnamespace FROM pg_class WHERE oid = store_oid);
     IF marker.relispopulated IS FALSE OR NOT (
-         marker.is_refreshed IS TRUE
-         OR EXISTS (SELECT FROM pg_index AS i, pg_type AS t
-                    WHERE indrelid = store_oid AND indisprimary AND typrelid = store_oid
-                      AND i.xmin = t.xmin)
-         OR EXISTS (SELECT FROM pullwire_rows
-                    WHERE key >= 'c' AND key < 'd' AND age(xmin) <= key_age)
+         marker.precedes_data IS NOT TRUE AND (
+           marker.is_refreshed IS TRUE
+           OR EXISTS (SELECT FROM pg_index AS i, pg_type AS t
+                      WHERE indrelid = store_oid AND indisprimary AND typrelid = store_oid
+                        AND i.xmin = t.xmin)
+           OR EXISTS (SELECT FROM pullwire_rows
+                      WHERE key >= 'c' AND key < 'd' AND age(xmin) <= least(key_age, data_age)))
          OR NOT EXISTS (SELECT FROM pg_stat_activity
                         WHERE datname = current_database() AND pid <> pg_backend_pid()
                           AND usesysid IS NOT NULL AND application_name <> 'pullwire')) THEN
       RAISE object_not_in_prerequisite_state USING MESSAGE =
         'the restore of this database may be incomplete; '
         'if it has finished without errors, run `pullwire store promote`';
-    END IF;)" PULLWIRE_RECORD_COMPLETION " END $$";
+    END IF;
+    IF has_table_privilege('pullwire_rows', 'INSERT') THEN)" PULLWIRE_RECORD_COMPLETION
+                                             " END IF; END $$";
 
 /// Follows kVerifySchema, and does nothing for a role that does not own the tables. The view
 /// depends on no table, so that the restore of a dump without it can drop the tables.

@@ -16,10 +16,12 @@ namespace pullwire::postgres {
   " SET plan_cache_mode = force_generic_plan"
 
 // A restart or a failover changes the start time. A restore changes the table's path, which has the
-// numbers of its database and its file.
+// numbers of its database and its file. A dump that is loaded into these tables adds a row to
+// pullwire_store.
 #define PULLWIRE_INCARNATION                                                         \
   " hashtextextended(encode(timestamptz_send(pg_postmaster_start_time()), 'hex') ||" \
-  "                  pg_relation_filepath('pullwire_rows'), 0) "
+  "                  pg_relation_filepath('pullwire_rows'),"                         \
+  "                  (SELECT count(*) - 1 FROM pullwire_store)) "
 
 /// The version is in the primary key, and each lookup asks for the highest, so that it visits one
 /// tuple however many old ones a snapshot keeps. That index cannot make a key unique, so

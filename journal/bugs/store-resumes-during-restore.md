@@ -21,7 +21,7 @@ One row of `pullwire_rows` has the OID of a `pullwire_store` that is known to be
 | The database has no session except the stores' own | Nothing can be restoring it. This is for dumps without the view, and cannot tell an interrupted restore from a finished one. |
 | `pullwire store promote` | The operator says so. |
 
-While the view exists and is not populated, only the command opens the store.
+While the view exists and is not populated, only the command opens the store. The first three do not count for [data that was loaded after its schema](store-opens-during-data-only-restore.md).
 
 A new store's row in `pullwire_store` has a key of its own. A dump that is loaded into its tables therefore adds a second row, and the store refuses everything until a restore with `--clean` has replaced both.
 No store is created or upgraded while a session of `pg_restore` is connected.
@@ -34,7 +34,7 @@ No store is created or upgraded while a session of `pg_restore` is connected.
 - **Replacing an unused new store with the dump's, without a command.** An empty database before a restore equals one before a first start, so the store must be created, and so must the tables of a consumer's `schema`.
   The restore then fails for each of those tables whose keys collide, and the store cannot see which did. Taking the dump's receipts would confirm effects that are missing.
   It could be safe only without `schema`, without a group, and before any gateway has attached. Not built.
-  The external script `suspects/aggregator_starts_before_restore` expects that, so it still reports the refusal as a stall.
+  The refusal is therefore a known issue, `StoreThatPrecedesARestoreNeedsASecondRestore`.
 
 **Tests.** `PostgresDump.*`. `NothingAttachesBeforeTheLastStepOfARestore` tries an attach and an open before each statement of a restore.
 The simulator has no SQL, so this rule has no planted bug.

@@ -52,6 +52,29 @@ struct NamedDatabaseBackend : PostgresBackend {
 
 using KnownCopyIssue = ConsumerTest<NamedDatabaseBackend>;
 
+TEST_F(KnownCopyIssue, StoreThatPrecedesARestoreNeedsASecondRestore) {
+  const TemporaryDirectory directory;
+  const auto run_client = [&](const char* program, const char* argument) {
+    return ChildProcess({std::filesystem::path(POSTGRES_PROGRAM_DIRECTORY) / program, "-Fc", "-d",
+                         backend_.make_options().connection_string, argument},
+                        directory.get_path() / "output")
+        .wait_for_exit();
+  };
+  const auto create_store = [this] {
+    ASSERT_TRUE(backend_.execute_sql("DROP DATABASE IF EXISTS original WITH (FORCE)"));
+    ASSERT_TRUE(backend_.execute_sql("CREATE DATABASE original"));
+    ASSERT_THAT(postgres::open_receipt_store(backend_.make_options()), IsOk());
+  };
+  create_store();
+  ASSERT_EQ(run_client("pg_dump", "--file=dump"), 0);
+  create_store();
+  std::ignore = run_client("pg_restore", "dump");
+  if (const auto store = postgres::open_receipt_store(backend_.make_options()); !store) {
+    ASSERT_THAT(store, fails_with(ErrorCode::storage, "restore it again with --clean"));
+    GTEST_SKIP() << "expected failure: an unused store keeps the dump from being restored";
+  }
+}
+
 TEST_F(KnownCopyIssue, SenderReturnsToTheOriginalOfAPromotedCopy) {
   const auto replace_consumer = [this](const std::string& database_name) {
     consumer_.reset();

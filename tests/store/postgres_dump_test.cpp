@@ -12,7 +12,7 @@ using ConnectionHandle = std::unique_ptr<PGconn, decltype(&PQfinish)>;
 /// Makes the store one of release 0.3.0.
 constexpr const char* kRemoveMarker = R"(
   DROP MATERIALIZED VIEW pullwire_restore_marker;
-  UPDATE pullwire_store SET row_key = 1;
+  UPDATE pullwire_store SET row_key = 1 WHERE row_key <> 1;
   DELETE FROM pullwire_rows WHERE position('completion' IN key) > 0)";
 
 auto is_refused_as_incomplete() {
@@ -137,8 +137,10 @@ TEST_F(PostgresDump, APromotionConfirmsADumpWithoutTheMarkerBesideOtherSessions)
 }
 
 TEST_F(PostgresDump, AStoreThatTheEarlierReleaseHasRestoredAndUsedNeedsNoCommand) {
+  execute_sql(*connect_session(), kRemoveMarker);
   write_dump();
   ASSERT_EQ(run_client({"pg_restore", "--clean", "dump"}), 0);
+  wait_for_sessions_to_end();
   connection_.attach(*require_value(open_store()));
   const ConnectionHandle other = connect_session();
   execute_sql(*other, kRemoveMarker);
@@ -178,6 +180,29 @@ TEST_F(PostgresDump, AStoreThatWasCreatedBeforeTheRestoreDoesNotMixWithTheDump) 
   EXPECT_EQ(connection_.read_outcomes(*require_value(open_store())), "0-1 consumed");
 }
 
+TEST_F(PostgresDump, ADumpThatIsLoadedIntoAnotherStoreEndsEveryOwnership) {
+  write_dump();
+  create_database();
+  store_ = require_value(open_store());
+  TestConnection attached;
+  attached.attach(*store_);
+  const ConnectionHandle session = connect_session();
+  execute_sql(*session, R"(CREATE TEMPORARY TABLE incarnation AS
+                           SELECT row_version FROM pullwire_read_rows('{}'))");
+  const auto append_entry = [&](int log_key) {
+    const std::string text = fmt::format(
+        "SELECT pullwire_append_entry('{}', 0, 'c', row_version) FROM incarnation", log_key);
+    PQclear(PQexec(session.get(), text.c_str()));
+    return std::string(PQerrorMessage(session.get()));
+  };
+  ASSERT_EQ(append_entry(1), "");
+  ASSERT_NE(run_client({"pg_restore", "dump"}), 0);
+  // This statement begins each commit of a consumer, which runs no verification.
+  EXPECT_THAT(append_entry(2), ::testing::HasSubstr("retired or rolled back"));
+  const Result<std::string> written = try_write(*store_, attached.make_write({{0, 1}}));
+  EXPECT_TRUE(!written || *written == "fenced");
+}
+
 TEST_F(PostgresDump, DataThatIsRestoredAfterItsSchemaWaitsForAPromotion) {
   write_dump("--schema-only");
   std::filesystem::rename(directory_.get_path() / "dump", directory_.get_path() / "schema");
@@ -188,6 +213,40 @@ TEST_F(PostgresDump, DataThatIsRestoredAfterItsSchemaWaitsForAPromotion) {
   EXPECT_THAT(open_store(), is_refused_as_incomplete());
   ASSERT_THAT(postgres::promote_store({connection_string_}), IsOk());
   EXPECT_EQ(connection_.read_outcomes(*require_value(open_store())), "0-1 consumed");
+}
+
+// The restore of a whole dump's schema refreshes the marker, before any data is loaded.
+TEST_F(PostgresDump, NothingAttachesWhileTheDataIsLoadedAfterItsSchema) {
+  write_dump();
+  for (const char* option : {"--no-comments", "--single-transaction"}) {
+    ASSERT_EQ(run_client({"pg_restore", "--clean", "--schema-only", option, "dump"}), 0);
+    ConnectionHandle session = connect_session();
+    for (const char* table : {"pullwire_keys", "pullwire_store", "pullwire_rows"}) {
+      ASSERT_EQ(run_client({"pg_restore", "--data-only", "--table", table, "dump"}), 0);
+      ASSERT_FALSE(connection_.try_attach(*store_)) << option << ", after " << table;
+    }
+    EXPECT_THAT(open_store(), is_refused_as_incomplete());
+    session.reset();
+    wait_for_sessions_to_end();
+    EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+  }
+}
+
+TEST_F(PostgresDump, ConnectionRowsThatWereLoadedAfterTheirKeysAreNoSignOfUse) {
+  execute_sql(*connect_session(), kRemoveMarker);
+  write_dump();
+  const ConnectionHandle other = connect_session();
+  ASSERT_EQ(run_client({"pg_restore", "--clean", "--schema-only", "dump"}), 0);
+  ASSERT_EQ(run_client({"pg_restore", "--data-only", "dump"}), 0);
+  EXPECT_THAT(open_store(), is_refused_as_incomplete());
+}
+
+TEST_F(PostgresDump, ARoleThatCanOnlyReadOpensAStoreOfTheEarlierRelease) {
+  ASSERT_TRUE(backend_.execute_sql("CREATE ROLE reader LOGIN"));
+  const ConnectionHandle session = connect_session();
+  execute_sql(*session, kRemoveMarker);
+  execute_sql(*session, "GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader");
+  EXPECT_THAT(open_store(" user=reader"), IsOk());
 }
 
 TEST_F(PostgresDump, TablesFromADumpWithoutDataBecomeANewStoreWhoseDumpsNeedNoCommand) {
