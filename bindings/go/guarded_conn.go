@@ -81,6 +81,9 @@ func (g *guardedConn) refuseCall() error {
 // recordError returns err. Apply may call Reject for it instead of returning it.
 func (g *guardedConn) recordError(err error) error {
 	const inFailedTransaction = "25P02"
+	if err == nil {
+		return nil
+	}
 	var serverError interface{ SQLState() string }
 	if recorded := err; errors.As(err, &serverError) && serverError.SQLState() != inFailedTransaction {
 		g.statementError.Store(&recorded)
@@ -118,8 +121,7 @@ func (g *guardedConn) QueryContext(ctx context.Context, text string, arguments [
 	if err := g.checkText(ctx, text); err != nil {
 		return nil, err
 	}
-	rows, err := g.contextConn.QueryContext(ctx, text, arguments)
-	return rows, g.recordError(err)
+	return g.observeRows(g.contextConn.QueryContext(ctx, text, arguments))
 }
 
 func (g *guardedConn) CheckNamedValue(value *driver.NamedValue) error {

@@ -45,6 +45,5 @@ func (s observedContextStmt) ExecContext(ctx context.Context, arguments []driver
 }
 
 func (s observedContextStmt) QueryContext(ctx context.Context, arguments []driver.NamedValue) (driver.Rows, error) {
-	rows, err := s.inner.QueryContext(ctx, arguments)
-	return rows, s.conn.recordError(err)
+	return s.conn.observeRows(s.inner.QueryContext(ctx, arguments))
 }

@@ -85,6 +85,46 @@ func TestRejectStandsUnlessTheDatabaseIsAtFault(t *testing.T) {
 	})
 }
 
+func TestAnErrorAfterTheFirstRowDecidesARejection(t *testing.T) {
+	// The second row fails for the tag 2, and for the tag 1 until the sequence has been restarted.
+	const text = "SELECT CASE WHEN n = 2 THEN nextval('numbers') / (2 - $1::bigint) ELSE 0 END FROM generate_series(1, 2) AS n"
+	forEachDriver(t, func(t *testing.T, l *ledger) {
+		var isPrepared atomic.Bool
+		readRows := func(tx *sql.Tx, tag uint64) error {
+			var rows *sql.Rows
+			if isPrepared.Load() {
+				rows = must(must(tx.Prepare(text)).Query(tag))
+			} else {
+				rows = must(tx.Query(text, tag))
+			}
+			expectEqual(t, must(rows.ColumnTypes())[0].DatabaseTypeName(), "INT8")
+			for rows.Next() {
+			}
+			return rows.Err()
+		}
+		must(l.db.Exec("CREATE SEQUENCE numbers MAXVALUE 10"))
+		consumer := l.openConsumer(pullwire.ConsumerOptions{
+			Apply: func(ctx context.Context, tx *sql.Tx, messages []*pullwire.BatchMessage) error {
+				must(tx.Exec("SAVEPOINT a"))
+				if readRows(tx, messages[0].Tag) != nil {
+					messages[0].Reject(1, "the query has failed")
+					if messages[0].Tag == 1 {
+						must(tx.Exec("ROLLBACK TO a"))
+					}
+				}
+				return nil
+			},
+			HandleFailure: func(pullwire.MessageData, error) { must(l.db.Exec("SELECT setval('numbers', 1)")) },
+		})
+		for _, usesStatement := range []bool{false, true} {
+			isPrepared.Store(usesStatement)
+			must(l.db.Exec("SELECT setval('numbers', 10)"))
+			expectEqual(t, l.deliverTag(consumer, 1), pullwire.Delivered)
+			expectEqual(t, l.deliverTag(consumer, 2), pullwire.Rejected)
+		}
+	})
+}
+
 func TestOtherClientsOfATransactionPoolerGetNoTimeout(t *testing.T) {
 	forEachDriver(t, func(t *testing.T, l *ledger) {
 		l.connectThroughPooler()

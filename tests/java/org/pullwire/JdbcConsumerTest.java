@@ -13,6 +13,7 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.time.Duration;
 import java.time.Instant;
@@ -140,6 +141,30 @@ class JdbcConsumerTest extends EndpointCase {
       }
     }).maxBatchSize(1).onFailure((message, error) -> executeScript(
         "CREATE TABLE IF NOT EXISTS entries (tag BIGINT CHECK (tag <> 2))")).open());
+    Map<Long, Completion> outcomes = deliverTags(2);
+    assertEquals(List.of(Outcome.DELIVERED, Outcome.REJECTED),
+        List.of(outcomes.get(1L).outcome(), outcomes.get(2L).outcome()));
+  }
+
+  @Test
+  void anErrorOfAFetchDecidesARejection() throws Exception {
+    executeScript("CREATE SEQUENCE numbers MAXVALUE 10; SELECT setval('numbers', 9)");
+    closeLater(buildConsumer((connection, batch) -> {
+      Savepoint savepoint = connection.setSavepoint();
+      Statement statement = connection.createStatement();
+      statement.setFetchSize(1);
+      // The second row fails for the tag 2, and for the tag 1 until the sequence is restarted.
+      ResultSet rows = statement.executeQuery("SELECT nextval('numbers') / (4 - n * "
+          + batch.get(0).tag() + ") FROM generate_series(1, 2) AS n");
+      try {
+        assertTrue(rows.next() && rows.next());
+        assertSame(statement, rows.getStatement());
+      } catch (SQLException error) {
+        connection.rollback(savepoint);
+        batch.reject(batch.get(0), 1, "the query has failed");
+      }
+    }).maxBatchSize(1).onFailure((message, error) -> executeScript("SELECT setval('numbers', 1)"))
+        .open());
     Map<Long, Completion> outcomes = deliverTags(2);
     assertEquals(List.of(Outcome.DELIVERED, Outcome.REJECTED),
         List.of(outcomes.get(1L).outcome(), outcomes.get(2L).outcome()));

@@ -6,6 +6,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.sql.DatabaseMetaData;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.Set;
@@ -125,7 +126,8 @@ final class BatchConnection implements AutoCloseable {
     if (result instanceof Statement statement) {
       openStatements.add(statement);
       return createProxy(method.getReturnType(),
-          (ignored, called, values) -> callStatement(statement, called, values));
+          (guarded, called, values) ->
+              observeRows(guarded, callStatement(statement, called, values)));
     }
     if (result instanceof DatabaseMetaData) {
       return createProxy(DatabaseMetaData.class,
@@ -146,6 +148,16 @@ final class BatchConnection implements AutoCloseable {
     return forwardCall(statement, method, arguments);
   }
 
+  /** With a fetch size, a query can fail while its rows are read. */
+  private Object observeRows(Object guardedStatement, Object result) {
+    if (!(result instanceof ResultSet)) {
+      return result;
+    }
+    return createProxy(ResultSet.class, (ignored, method, arguments) ->
+        method.getName().equals("getStatement")
+            ? guardedStatement : forwardCall(result, method, arguments));
+  }
+
   private Object forwardCallIfOpen(Object target, Method method, Object[] arguments)
       throws Throwable {
     callLock.readLock().lock();
@@ -155,21 +167,18 @@ final class BatchConnection implements AutoCloseable {
             "the connection and its statements are valid only during apply");
       }
       return forwardCall(target, method, arguments);
-    } catch (SQLException error) {
-      if (SqlErrors.isStatementError(error)) {
-        statementError = error;
-      }
-      throw error;
     } finally {
       callLock.readLock().unlock();
     }
   }
 
-  private static Object forwardCall(Object target, Method method, Object[] arguments)
-      throws Throwable {
+  private Object forwardCall(Object target, Method method, Object[] arguments) throws Throwable {
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException error) {
+      if (error.getCause() instanceof SQLException cause && SqlErrors.isStatementError(cause)) {
+        statementError = cause;
+      }
       throw error.getCause();
     }
   }
