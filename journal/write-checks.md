@@ -15,7 +15,8 @@ after the deferred triggers, and before the commits of foreign servers. The curs
 | Reading the locks only if `pg_class` has such a table | That scan took 150 µs in an empty database and grows with it, against 410 µs for the locks of 24 busy sessions. |
 | A list of such tables, read once a second | A batch could commit right after `SET UNLOGGED`. |
 
-Above READ COMMITTED, a query of the catalog misses the migration for which the insert has waited. `pg_relation_filenode` reads the current definition, so a difference fails the batch once.
+A query of the catalog misses [what a deferred trigger has created](bugs/deferred-trigger-never-commits.md), and above READ COMMITTED, the migration for which the insert has waited.
+The check therefore uses only functions that read the current definition.
 
 ## Plain tables
 

@@ -11,21 +11,21 @@ namespace pullwire::postgres {
 /// Plain SQL cannot raise an error, so a check reads a setting whose name is this and the reason.
 #define PULLWIRE_CHECK_PREFIX "pullwire refuses: "
 
-/// Fails if the transaction has locked a foreign or an unlogged table for writing. A snapshot may
-/// be older than a table's definition, which the two functions that read the catalog's cache show.
-#define PULLWIRE_VERIFY_WRITES                                                                 \
-  "SELECT current_setting(format('" PULLWIRE_CHECK_PREFIX                                      \
-  "%s %s', relation::regclass, reason)) FROM (SELECT relation, coalesce("                      \
-  "   (SELECT CASE WHEN relkind = 'f' THEN 'is a foreign table, which does not commit"         \
-  " atomically with the receipts; write to a local table'"                                     \
-  "                WHEN relkind <> 'r' THEN ''"                                                \
-  "                WHEN relfilenode <> pg_relation_filenode(oid) THEN 'has just changed'"      \
-  "                WHEN relpersistence = 'u' THEN 'is unlogged, so a crash would delete"       \
-  " confirmed rows; run ALTER TABLE ... SET LOGGED, or use a temporary table' ELSE '' END"     \
-  "    FROM pg_class WHERE oid = relation),"                                                   \
-  "   CASE WHEN pg_table_is_visible(relation) IS NOT NULL THEN 'has just changed' END) reason" \
-  " FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'"              \
-  "   AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation >= 16384"           \
+/// Fails if the transaction has locked a foreign or an unlogged table for writing. The snapshot may
+/// be older than a table's definition, so it uses only functions that read the catalog's cache. A
+/// logged table is publishable, and a partitioned one has no file.
+#define PULLWIRE_VERIFY_WRITES                                                                    \
+  "SELECT current_setting(format('" PULLWIRE_CHECK_PREFIX                                         \
+  "%s %s', relation::regclass, reason)) FROM (SELECT relation,"                                   \
+  "   CASE WHEN NOT pg_relation_is_publishable(relation) THEN"                                    \
+  "   (SELECT CASE WHEN type = 'foreign table' THEN 'is a foreign table, which does not commit"   \
+  " atomically with the receipts; write to a local table'"                                        \
+  "                WHEN type = 'table' AND left(schema, 7) <> 'pg_temp'"                          \
+  "                 AND pg_relation_filenode(relation) IS NOT NULL THEN 'is unlogged, so a crash" \
+  " would delete confirmed rows; run ALTER TABLE ... SET LOGGED, or use a temporary table' END"   \
+  "    FROM pg_identify_object('pg_class'::regclass, relation, 0)) END AS reason"                 \
+  " FROM pg_lock_status() WHERE pid = pg_backend_pid() AND locktype = 'relation'"                 \
+  "   AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock') AND relation >= 16384"              \
   " OFFSET 0) AS written WHERE reason <> ''"
 
 inline constexpr const char* kVerifyWrites = PULLWIRE_VERIFY_WRITES;

@@ -110,6 +110,37 @@ TEST_P(WriteCheck, ReadsAndTemporaryTablesAreAllowed) {
   EXPECT_EQ(failure_count_, 0);
 }
 
+TEST_P(WriteCheck, ADeferredTriggerMayCreateAndRewriteTables) {
+  run_script(R"(
+      CREATE TABLE entries (tag BIGINT);
+      CREATE TABLE latest_entries (tag BIGINT);
+      CREATE MATERIALIZED VIEW totals AS SELECT sum(tag) AS total FROM entries;
+      CREATE FUNCTION summarize_entries() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN
+        CREATE TEMP TABLE staged ON COMMIT DROP AS TABLE entries;
+        CREATE TABLE copies AS TABLE staged;
+        TRUNCATE latest_entries;
+        REFRESH MATERIALIZED VIEW totals;
+        RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER summarize_entries AFTER INSERT ON entries INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION summarize_entries())");
+  open_inserting_consumer();
+  send_message(connection_, 7);
+  wait_until([&] { return failure_count_ != 0 || !sender_.poll_completions(0s).empty(); });
+  EXPECT_EQ(failure_count_, 0);
+  EXPECT_EQ(query_value("SELECT count(*) FROM totals WHERE total = 7"), "1");
+}
+
+TEST_P(WriteCheck, AnUnloggedTableThatADeferredTriggerCreatesIsRefused) {
+  run_script(R"(
+      CREATE TABLE entries (tag BIGINT);
+      CREATE FUNCTION copy_entries() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN CREATE UNLOGGED TABLE copies AS TABLE entries; RETURN NULL; END';
+      CREATE CONSTRAINT TRIGGER copy_entries AFTER INSERT ON entries INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION copy_entries())");
+  open_inserting_consumer();
+  expect_refusal("copies is unlogged", "entries", "DROP TRIGGER copy_entries ON entries");
+}
+
 INSTANTIATE_TEST_SUITE_P(Drivers, WriteCheck, list_driver_styles(), name_driver_style);
 
 using ClaimWriteCheck = StoreTest<PostgresBackend>;
