@@ -13,16 +13,19 @@ namespace pullwire::sqlite {
 namespace {
 
 /// Has a row for each foreign key from or to table $1: whether that table is the child, the indexes
-/// of its key columns, and a query that takes their values. The query returns 1 if a child has them
-/// and no parent has.
+/// of its key columns, and a query that takes their values. The query returns 1 if no parent has
+/// them, and a child with them has no parent. The child's collation may match other keys too.
 constexpr const char* kListKeys = R"(
   SELECT is_child,
          group_concat((SELECT cid FROM pragma_table_xinfo($1, 'main')
                        WHERE name = iif(is_child, "from", parent_column) COLLATE NOCASE), ' '),
          printf('SELECT CASE WHEN EXISTS (SELECT 1 FROM main."%w" WHERE %s) THEN 0 '
-                || 'ELSE EXISTS (SELECT 1 FROM main."%w" WHERE %s) END',
+                || 'ELSE EXISTS (SELECT 1 FROM main."%w" AS child WHERE %s AND NOT EXISTS '
+                || '(SELECT 1 FROM main."%w" AS parent WHERE %s)) END',
                 "table", group_concat(printf('"%w" = $%d', parent_column, seq + 1), ' AND '),
-                child, group_concat(printf('"%w" = $%d', "from", seq + 1), ' AND '))
+                child, group_concat(printf('"%w" = $%d', "from", seq + 1), ' AND '),
+                "table",
+                group_concat(printf('parent."%w" = +child."%w"', parent_column, "from"), ' AND '))
   FROM (SELECT m.name AS child, k.*, is_child,
                coalesce("to", (SELECT name FROM pragma_table_info("table", 'main')
                                WHERE pk = k.seq + 1)) AS parent_column

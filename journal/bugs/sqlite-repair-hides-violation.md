@@ -19,3 +19,4 @@ added the first one's account. Both were `delivered`, and the new orphan was com
 
 **Cost and limits.** A copy of each updated row, and in a transaction that has had a violation, one lookup for each changed key. A single statement that adds a violation and repairs an older one,
 as through a trigger, can still hide it: no interface shows the count of an immediate key, or a count that rises and falls between two calls of the hook.
+A virtual generated column, or a child whose affinity or collation is not its parent's, [can hide it too](sqlite-child-collation-rejects.md).

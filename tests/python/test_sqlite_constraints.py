@@ -106,6 +106,24 @@ class SqliteConstraintTest(EndpointCase):
         )
         self.assertEqual(self.read_column("PRAGMA foreign_key_check"), [])
 
+    def test_collation_of_a_child_does_not_decide_its_parent(self) -> None:
+        def apply(transaction: sql.Transaction, messages: list[sql.BatchMessage]) -> None:
+            transaction.execute("INSERT INTO ledger VALUES ('A')")
+            transaction.execute("INSERT INTO accounts VALUES ('A')")
+            transaction.execute("DELETE FROM accounts WHERE id = 'a'")
+
+        schema = [
+            "CREATE TABLE accounts (id TEXT PRIMARY KEY)",
+            """CREATE TABLE ledger (account TEXT COLLATE NOCASE
+                REFERENCES accounts DEFERRABLE INITIALLY DEFERRED)""",
+            "INSERT INTO accounts VALUES ('a')",
+        ]
+        self.open_consumer(schema, apply=apply, max_delivery_count=1)
+        sender = self.open_sender()
+        sender.connect("agg", [self.address]).send(b"x", tag=1)
+        (completion,) = self.take_completions(sender)
+        self.assertEqual(completion.outcome, Outcome.DELIVERED)
+
     def test_foreign_key_is_enforced_by_default(self) -> None:
         self.check_missing_account("REFERENCES accounts")
 
