@@ -24,6 +24,28 @@ TEST_F(KnownConsumerIssue, UndecryptableValueIsNeverRejected) {
   EXPECT_EQ(outcome, Outcome::rejected);
 }
 
+TEST_F(KnownConsumerIssue, LockedForeignPartitionIsRefused) {
+  ASSERT_TRUE(backend_.execute_sql(R"(
+      CREATE EXTENSION postgres_fdw;
+      CREATE SERVER archive FOREIGN DATA WRAPPER postgres_fdw;
+      CREATE TABLE entries (year BIGINT, amount BIGINT) PARTITION BY LIST (year);
+      CREATE TABLE new_entries PARTITION OF entries FOR VALUES IN (1);
+      CREATE FOREIGN TABLE old_entries PARTITION OF entries FOR VALUES IN (0) SERVER archive)"));
+  open_consumer({.apply = [](sql::Transaction& transaction, Messages /*messages*/) {
+    // The sixth execution makes a generic plan, which locks every partition.
+    for (int index = 0; index < 6; ++index) {
+      transaction.execute("UPDATE entries SET amount = 0 WHERE year = $1", 1);
+    }
+    return Status();
+  }});
+  send_message(connection_, 1);
+  wait_until([&] { return failure_count_ > 0 || !sender_.poll_completions(0s).empty(); });
+  if (log_.contains("old_entries is a foreign table")) {
+    GTEST_SKIP() << "expected failure: a batch that writes only to a local partition is refused";
+  }
+  EXPECT_EQ(failure_count_, 0);
+}
+
 // Steady expiries put such a write into every transaction of the application.
 TEST_F(KnownConsumerIssue, VerdictWriteFailsOwnRepeatableReadClaim) {
   const auto store = require_value(backend_.open_store());
@@ -152,21 +174,46 @@ TEST_F(KnownPoolerIssue, FailedCommitLeavesPooledSessionReadOnly) {
   }
 }
 
-using KnownSqliteIssue = ConsumerTest<SqliteBackend>;
+class KnownSqliteIssue : public ConsumerTest<SqliteBackend> {
+ protected:
+  /// `statements` add a violation of a foreign key, and repair one that `schema` has left.
+  void check_hidden_violation(const char* schema, const std::vector<const char*>& statements) {
+    ASSERT_TRUE(backend_.execute_sql(schema));
+    open_consumer({.receiver = {.max_delivery_count = 1},
+                   .apply = [statements](sql::Transaction& transaction, Messages /*messages*/) {
+                     for (const char* statement : statements) {
+                       transaction.execute(statement);
+                     }
+                     return Status();
+                   }});
+    send_message(connection_, 1);
+    if (collect_completions(sender_, 1).front().outcome() == Outcome::delivered) {
+      GTEST_SKIP() << "expected failure: the row without a parent is committed";
+    }
+  }
+};
 
 TEST_F(KnownSqliteIssue, OneStatementHidesViolation) {
-  ASSERT_TRUE(
-      backend_.execute_sql("CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent REFERENCES nodes);"
-                           "INSERT INTO nodes VALUES (1, 7)"));
-  open_consumer({.receiver = {.max_delivery_count = 1},
-                 .apply = [](sql::Transaction& transaction, Messages /*messages*/) {
-                   transaction.execute("INSERT INTO nodes VALUES (2, 99), (7, NULL)");
-                   return Status();
-                 }});
-  send_message(connection_, 1);
-  if (collect_completions(sender_, 1).front().outcome() == Outcome::delivered) {
-    GTEST_SKIP() << "expected failure: the row without a parent is committed";
-  }
+  check_hidden_violation(
+      "CREATE TABLE nodes (id INTEGER PRIMARY KEY, parent REFERENCES nodes);"
+      "INSERT INTO nodes VALUES (1, 7)",
+      {"INSERT INTO nodes VALUES (2, 99), (7, NULL)"});
+}
+
+TEST_F(KnownSqliteIssue, VirtualColumnHidesViolation) {
+  check_hidden_violation(
+      "CREATE TABLE nodes (id INTEGER PRIMARY KEY, next_id AS (id + 1),"
+      "                    parent REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);"
+      "INSERT INTO nodes VALUES (1, 7)",
+      {"INSERT INTO nodes VALUES (2, 99)", "INSERT INTO nodes VALUES (7, NULL)"});
+}
+
+TEST_F(KnownSqliteIssue, OtherCollationHidesViolation) {
+  check_hidden_violation(
+      "CREATE TABLE nodes (id TEXT COLLATE NOCASE PRIMARY KEY,"
+      "                    parent TEXT REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);"
+      "INSERT INTO nodes VALUES ('a', NULL), ('b', 'A'), ('c', 'd')",
+      {"DELETE FROM nodes WHERE id = 'a'", "INSERT INTO nodes VALUES ('d', NULL)"});
 }
 
 }  // namespace
