@@ -28,6 +28,17 @@ class WriteCheck : public PostgresConsumerTest {
                            backend_.server.get_directory().string(), name));
   }
 
+  /// Creates the table `entries` with the trigger `copy_entry`, which runs `statement`.
+  void create_deferred_trigger(const char* statement) {
+    run_script(fmt::format(R"(
+        CREATE TABLE entries (tag BIGINT);
+        CREATE FUNCTION copy_entry() RETURNS trigger LANGUAGE plpgsql AS
+          'BEGIN {}; RETURN NULL; END';
+        CREATE CONSTRAINT TRIGGER copy_entry AFTER INSERT ON entries INITIALLY DEFERRED
+          FOR EACH ROW EXECUTE FUNCTION copy_entry())",
+                           statement));
+  }
+
   /// Sends the tag 7, which is refused with `reason` until `repair` has run.
   void expect_refusal(const char* reason, const char* empty_table, const char* repair) {
     send_message(connection_, 7);
@@ -51,12 +62,7 @@ TEST_P(WriteCheck, AForeignTableIsRefused) {
 
 TEST_P(WriteCheck, AWriteOfADeferredTriggerIsRefused) {
   create_foreign_table("copies");
-  run_script(R"(
-      CREATE TABLE entries (tag BIGINT);
-      CREATE FUNCTION copy_entry() RETURNS trigger LANGUAGE plpgsql AS
-        'BEGIN INSERT INTO copies VALUES (NEW.tag); RETURN NULL; END';
-      CREATE CONSTRAINT TRIGGER copy_entry AFTER INSERT ON entries INITIALLY DEFERRED
-        FOR EACH ROW EXECUTE FUNCTION copy_entry())");
+  create_deferred_trigger("INSERT INTO copies VALUES (NEW.tag)");
   open_inserting_consumer();
   expect_refusal("copies is a foreign table", "remote_rows", "DROP TRIGGER copy_entry ON entries");
 }
@@ -131,14 +137,9 @@ TEST_P(WriteCheck, ADeferredTriggerMayCreateAndRewriteTables) {
 }
 
 TEST_P(WriteCheck, AnUnloggedTableThatADeferredTriggerCreatesIsRefused) {
-  run_script(R"(
-      CREATE TABLE entries (tag BIGINT);
-      CREATE FUNCTION copy_entries() RETURNS trigger LANGUAGE plpgsql AS
-        'BEGIN CREATE UNLOGGED TABLE copies AS TABLE entries; RETURN NULL; END';
-      CREATE CONSTRAINT TRIGGER copy_entries AFTER INSERT ON entries INITIALLY DEFERRED
-        FOR EACH ROW EXECUTE FUNCTION copy_entries())");
+  create_deferred_trigger("CREATE UNLOGGED TABLE copies AS TABLE entries");
   open_inserting_consumer();
-  expect_refusal("copies is unlogged", "entries", "DROP TRIGGER copy_entries ON entries");
+  expect_refusal("copies is unlogged", "entries", "DROP TRIGGER copy_entry ON entries");
 }
 
 INSTANTIATE_TEST_SUITE_P(Drivers, WriteCheck, list_driver_styles(), name_driver_style);
