@@ -29,11 +29,27 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | `ReconnectsKeepUnorderedMessageBehindBacklog` | Developer, attaches | Admission goes by sequence, and [each attach](bugs/unordered-waits-in-backlog.md) starts at the first evicted message. |
 | `CappedSenderOverflowsBufferOfOnePacket` | The simulator, seed 31007925 | Each grant leaves as [one burst](stalls.md#a-search-of-97000-seeds), of which one packet passes, so no sample lowers the uplink's rate. |
 
+These tests were seen to fail their final check, but were not run without their triggers:
+
+| Test | Cause, and any attempt |
+| --- | --- |
+| `ResubmissionAfterShortRevertIsNotFlagged` | [No end has evidence of that revert](group-resubmissions.md#what-remains). Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
+| `CloseAfterRevertReportsDeliveredMessageAsNotDelivered`, `RevertAndRestoreRepeatMessageWithoutFlag` | Both ends are [in the same state as without a revert](bugs/revert-hides-transmission.md). `unknown` at every close, or a flag at every first attach, would avoid the wrong answer, so these are bugs and no limits. |
+| `MessageRepeatsUnderAnotherId` | A restarted sender has [no record of the ack](bugs/acked-message-repeats-under-a-new-id.md). Answering `unknown` instead of moving the message would avoid the repeat. |
+| `MessageWithoutFingerprintGetsOutcomeOfAnotherMessage` | Such a message [takes any verdict](fingerprints.md). `unknown` would affect each upgrade with a missed outcome. The test writes the record without a fingerprint itself. |
+| `RowCommitsWithoutReceiptBehindTransactionPooler` | After the `ROLLBACK`, the pooler assigns a session without [the guard](bugs/pooler-shares-session-state.md). Refusing the driver's own connection would avoid it, but also in session mode. |
+| `test_crash_skips_lower_tag_of_another_thread` | The outbox cannot tell an unsent tag from one that the series omits. Requiring consecutive tags would avoid it. |
+| `test_message_with_second_reference_is_overtaken` | The [assignment rule](python-failed-loops.md) needs the only reference. |
+| `test_copy_in_consumer_process_drops_locks` | Closing any descriptor of a file drops the process's POSIX locks on it. The test checks the lock, and does not provoke the SIGBUS. |
+| `test_trigger_is_refused_as_replace` | The check for `REPLACE` takes a trigger's `DELETE` and `UPDATE` of one table for one. |
+| `test_listing_changes_backup` | Opening a store records its path, also for a listing. |
+| `test_named_outbox_is_listed_twice` | The attach that names an outbox leaves its former gateway row. |
+| `test_receive_ignores_priority` | `receive` has one queue for each sender name, and reads no priority. |
+
 Developers found those without a test, as the limits of their fixes:
 
 | Bug | Cause, and any attempt |
 | --- | --- |
-| An unflagged resubmission after a revert within a second | [No end has evidence of that revert](group-resubmissions.md#what-remains). Untried: an exact index of each outbox's tags in the shared store, which costs a write for each message. |
 | A missing cause in `connect_failed` | `test_paused_sqlite_primary` failed once on an overloaded machine: no event said "database is locked" within 60 s. 252 further runs, 40 at a time on that machine, passed. Not traced. |
 | A late replica beside a paused member | Not reproduced in 12 further runs of 30 s, with three members, six gateways and a replica that was 150 ms late, half of them with keys. The largest latency was 1.6 s. |
 | A lane stays at an inactive member | The simulator, seeds 9000000302379 and 9000000315434, each with a greedy sender. The return probe succeeds, and `FailoverPolicy::decide_return` refuses because of the target's peak wait. It does not consider that the current member is inactive. No fix was tried. |

@@ -1,5 +1,7 @@
 # The full rate on several machines, with lanes
 
+The result below did not hold at a later build: [release 0.3.0 collapses](#release-030-collapses).
+
 ## The question
 
 Does a group of eight, with lanes and the receipt log, hold the brief's 320,000 messages/s exactly once in PostgreSQL, with a p99 within 50 ms of the floor,
@@ -56,3 +58,18 @@ accepted connections again after 3.8 s, and the median message of the outage's f
 | The link controller mistakes the hosts' pauses for a queue. | With its rate fixed at 160 MB/s the group confirmed only 220,000 messages/s, with a p50 of 900 ms. That was one run, in which the database's host also stole 1.6 cores. The trace shows no false overflow. |
 | A slow sync limits one gateway's rate. | A simulated gateway with 8 lanes carries 10,000 messages/s with syncs of 100 ms, at a p99 of 1.1 s. |
 | A first run with outboxes on tmpfs | It confirmed 184,000 messages/s while the database's host stole 2.3 cores. The script then stopped the members too early, so 1.8 million messages had no outcome. |
+
+## Release 0.3.0 collapses
+
+`full-rate.toml` ran at `8a219a2` with 8 lanes, messages of 2 KiB and no fault, on 37 virtual machines of 8 cores. Only the first run is valid; in the others, the generator was 16 to 26 ms late.
+
+| Offered per second | Confirmed per second | Delivered by the end | Of those, flagged | p50; p99 in ms |
+| --- | --- | --- | --- | --- |
+| 320,000 | 88,000 | 67% | 64% | 27,300; never |
+| 320,000 | 161,000 | 82% | 44% | 8,115; never |
+| 320,000 | 104,000 | 58% | 76% | never |
+| 320,000 | 100,000 | 51% | 84% | never |
+| 160,000 | 160,000 | 100% | 1.5% | 48; 647 |
+
+The members had spare CPU, and the only violations were messages without an outcome at the end. A build without moves for slowness confirmed 239,000 to 318,000 in three runs, so those moves are the cause.
+That build is no fix, because a degraded member would keep its load. The runs have not been repeated since, and the rule for those moves is unchanged.
