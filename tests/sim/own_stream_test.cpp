@@ -32,6 +32,30 @@ class OwnStreamTest : public CloneTest {
     }
   }
 
+  /// Cuts the original off, and leaves a message in its current stream and in each later one.
+  void queue_messages_in_many_streams() {
+    isolate_pairs({{kOriginal, kPrimary}});
+    for (std::size_t count = 0; count <= kLatestStreamCount + 1; ++count) {
+      send_and_wait();
+      restart_original();
+    }
+  }
+
+  /// An empty outbox delivers a message, and a copy of the original delivers the pending ones. The
+  /// original then attaches.
+  void settle_in_copy_after_another_outbox() {
+    world_->clone_outbox({});
+    world_->start_sender(kClone);
+    send_messages(kClone, 1, 100);
+    run_until([&] { return count_delivered(kClone) == 1; });
+    // The copy has the report, and settles the original's pending messages.
+    start_clone();
+    run_until([&] { return count_delivered() == get_messages().size(); });
+    world_->kill_sender(kClone);
+    isolate_pairs({});
+    world_->run_for(20s);
+  }
+
   std::uint32_t count_events(EventKind kind) { return get_sender().get_event_count(kind); }
 };
 
@@ -69,21 +93,34 @@ TEST_F(OwnStreamTest, StoreFromAForgottenStartRaisesBothReportsOnce) {
 
 TEST_F(OwnStreamTest, StreamsThatACopyHasMovedHideNoOther) {
   restart_and_deliver(1);
-  isolate_pairs({{kOriginal, kPrimary}});
-  for (std::size_t count = 0; count <= kLatestStreamCount + 1; ++count) {
-    send_and_wait();
-    restart_original();
-  }
-  world_->clone_outbox({});
-  world_->start_sender(kClone);
-  send_messages(kClone, 1, 100);
-  run_until([&] { return count_delivered(kClone) == 1; });
-  // The copy has the report, and settles the original's pending messages.
-  start_clone();
-  run_until([&] { return count_delivered() == get_messages().size(); });
-  world_->kill_sender(kClone);
-  isolate_pairs({});
-  world_->run_for(20s);
+  queue_messages_in_many_streams();
+  settle_in_copy_after_another_outbox();
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(OwnStreamTest, StreamsThatACopyHasMovedBehindAPendingOneHideNoOther) {
+  restart_and_deliver(1);
+  get_receiver().access_behavior().hold_time = {15s, 15s};
+  get_sender().send_message({.size = 100, .is_ordered = false});
+  world_->run_for(200ms);
+  get_receiver().access_behavior() = {};
+  // This stream is fully confirmed, and moves only because it follows a pending one.
+  restart_and_deliver(1);
+  restart_original();
+  ASSERT_EQ(count_delivered(), 2U);
+  queue_messages_in_many_streams();
+  settle_in_copy_after_another_outbox();
+  EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
+}
+
+TEST_F(OwnStreamTest, PartlyConfirmedStreamThatACopyHasSettledHidesNoOther) {
+  restart_and_deliver(1);
+  RowMap backup = get_database().take_backup();
+  restart_and_deliver(1);
+  queue_messages_in_many_streams();
+  // The copy registers the partly confirmed stream anew, so it needs no move.
+  world_->restore_database(0, std::move(backup));
+  settle_in_copy_after_another_outbox();
   EXPECT_EQ(count_events(EventKind::outbox_behind), 1U);
 }
 

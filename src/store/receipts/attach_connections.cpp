@@ -250,8 +250,10 @@ std::size_t count_index_rows(const AttachRequest& request, const AttachRows& row
   std::size_t count = 1;
   for (std::size_t index = 0; index < request.streams.size(); ++index) {
     const StreamRow* row = rows.listed_streams[index].find_row();
+    const std::uint64_t begin = request.streams[index].sequences.begin;
     if (row != nullptr && row->receipts.settled_end != 0 &&
-        (row->former_position || !request.confirmed.find_first(request.streams[index].sequences))) {
+        (row->former_position ||
+         request.confirmed.find_absent(begin) < row->receipts.settled_end)) {
       ++count;
     }
   }
