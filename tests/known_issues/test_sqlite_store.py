@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 import sys
 import threading
+import time
 from typing import Any
 
 import pullwire
@@ -117,3 +118,18 @@ class SqliteStoreTest(EndpointCase):
         check_known_issue(
             poll_condition(lambda: len(self.list_fleet()) == 1, 2), "one outbox has two lines"
         )
+
+    def test_scattered_expiries_leave_rows(self) -> None:
+        sender = self.open_sender()
+        connection = sender.connect("agg", [self.address])
+        expiry_time = time.time() + 1
+        for tag in range(2000):
+            connection.send(b"x", tag=tag, expires_at=expiry_time if tag % 2 else None)
+        wait_until(lambda: time.time() > expiry_time + 0.1)
+        consumer = self.open_consumer()
+        self.take_completions(sender)
+        sender.close(TIMEOUT)
+        consumer.close(TIMEOUT)
+        with contextlib.closing(sqlite3.connect(self.directory / "ledger.db")) as database:
+            (row_count,) = database.execute("SELECT count(*) FROM pullwire_rows").fetchone()
+        check_known_issue(row_count < 50, f"{row_count} rows remain for 2,000 messages")
