@@ -14,7 +14,8 @@ bool RevertOracle::has_receipt(const MessageHistory& message, const HandOver& ha
 }
 
 bool RevertOracle::has_lost_attaches(const MessageHistory& message) const {
-  return stores_[message.aggregator]->get_rollback_time().has_value();
+  // The discarded run follows the snapshot, which has the message.
+  return stores_[message.aggregator]->get_rollback_time() >= message.accept_time;
 }
 
 void RevertOracle::record_hand_over(Tag tag, const MessageId& id, const UniqueId& owner_token,

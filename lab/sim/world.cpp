@@ -184,7 +184,10 @@ void World::kill_sender(std::uint32_t index) {
   for (std::uint32_t connection = 0;
        host.get_process().is_alive() && connection < host.get_core().count_connections();
        ++connection) {
-    if (!host.get_core().get_outbox().get_ledger(connection).is_attach_state_synced()) {
+    // The record of a start is synced no later than its first message.
+    const MessageLedger& ledger = host.get_core().get_outbox().get_ledger(connection);
+    if (!ledger.is_attach_state_synced() &&
+        ledger.get_progress().stored_sequence <= ledger.list_streams().back().sequences.begin) {
       oracle_.record_unsynced_attach_state(index);
     }
   }
