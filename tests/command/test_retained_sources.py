@@ -1,9 +1,10 @@
 """A file that `send --remove --outbox` has delivered, and could not delete, is not sent again."""
 
 import os
+import shutil
 import signal
 
-from command_case import BIN_DIRECTORY, TIMEOUT, inject_faults, wait_until
+from command_case import BIN_DIRECTORY, COMMAND, TIMEOUT, inject_faults, wait_until
 from transfer_case import MIB, TransferCase, list_outcomes, wait_until_stopped
 
 OPTIONS = ("--outbox=out", "--remove", "spool")
@@ -102,6 +103,22 @@ class DrainTest(RetainedSourceCase):
         self.send_files(*OPTIONS)
         self.assertEqual((self.inbox / "x").read_bytes(), b"first")
 
+    def test_copy_for_another_receiver_is_sent(self) -> None:
+        self.store_files("--raw")
+        self.run_program("cp", "-a", "spool", "copy")
+        receiver = self.start_script(LOG_CONTENT, "--directory=inbox")
+        self.send_files("--outbox=out")
+        receiver.stop()
+        options = ["--json", "--credentials=pki/gw2", f"--listen={self.address}"]
+        receiver = self.start_program(COMMAND, "receive", *options, "--directory=archive")
+        receiver.wait_for_record("listening")
+        options = ["--credentials=pki/gw1", f"--to={self.address}", "--receiver-name=gw2"]
+        self.run_command("send", *options, "--outbox=out", "--raw", "--remove", "copy")
+        self.assertEqual(len(self.list_entries("archive/gw1")), 2)
+        receiver.stop()
+        self.start_logging_receiver()
+        self.check_files_are_only_removed("--raw")
+
     def test_receivers_own_copy_is_not_removed(self) -> None:
         self.store_files()
         self.start_receiver("--directory=inbox")
@@ -114,6 +131,42 @@ class DrainTest(RetainedSourceCase):
         self.drain_outbox("--raw")
         self.run_program("sh", "-ec", "touch -d '91 days ago' out/sources/*; rm spool/b")
         self.check_files_are_only_removed("--raw")
+
+
+class LostReceiptTest(RetainedSourceCase):
+    def drain_to_receiver_that_loses_its_disk(self, *options: str) -> None:
+        self.store_files(*options)
+        receiver = self.start_receiver("--directory=inbox")
+        self.send_files("--outbox=out", *(option for option in options if option != "--raw"))
+        receiver.stop()
+        shutil.rmtree(self.directory / "inbox")
+
+    def start_empty_receiver(self) -> None:
+        self.start_script(LOG_CONTENT, "--directory=inbox", "--accept-lost-receipts")
+
+    def check_lost_files_stay(self, *options: str) -> None:
+        self.drain_to_receiver_that_loses_its_disk(*options)
+        self.start_empty_receiver()
+        self.send_files(*OPTIONS, *options, status=1)
+        self.assertEqual(self.list_entries("spool"), ["a", "b"])
+        self.check_files_are_only_removed(*options)
+
+    def test_named_files(self) -> None:
+        self.check_lost_files_stay()
+
+    def test_raw_files(self) -> None:
+        self.check_lost_files_stay("--raw")
+
+    def test_raw_files_with_high_priority(self) -> None:
+        self.check_lost_files_stay("--raw", "--priority=high")
+
+    def test_watcher_that_starts_before_the_receiver_sends_the_files_again(self) -> None:
+        self.drain_to_receiver_that_loses_its_disk("--raw")
+        sender = self.start_sender(*OPTIONS, "--watch", "--raw")
+        sender.wait_for_record("file")
+        self.start_empty_receiver()
+        wait_until(lambda: not self.list_entries("spool"))
+        self.assertEqual((sender.stop(), self.read_lines("runs")), (0, ["a", "b"]))
 
 
 class UnmatchedInputTest(RetainedSourceCase):

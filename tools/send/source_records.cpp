@@ -26,12 +26,13 @@ std::string format_time(const std::optional<std::int64_t>& time) {
 }
 
 std::string format_file_name(const SourceRecord& record) {
-  return fmt::format("{},{},{},{},{},{},{:d},{},{}",
+  return fmt::format("{},{},{},{},{},{},{:d},{},{},{}",
                      record.state == SourceRecord::State::delivered ? "delivered" : "unknown",
                      to_string(record.id.stream_id), record.id.sequence, record.key.tag_identity,
                      format_hash(record.key.content_hash),
                      format_time(record.key.modification_time), record.key.has_legacy_tag,
-                     format_hash(record.name_hash), format_hash(record.options_hash));
+                     format_hash(record.name_hash), format_hash(record.options_hash),
+                     to_string(record.receiver_hash));
 }
 
 /// Returns nothing unless `name` is a result of `format_file_name`.
@@ -56,6 +57,7 @@ std::optional<SourceRecord> parse_file_name(const std::string& name) {
   fields >> record.key.has_legacy_tag;
   record.name_hash = parse_transfer_id(read_word());
   record.options_hash = parse_transfer_id(read_word());
+  record.receiver_hash = parse_transfer_id(read_word()).value_or(UniqueId());
   return format_file_name(record) == name ? std::optional(record) : std::nullopt;
 }
 

@@ -25,6 +25,8 @@ struct SourceRecord {
   std::optional<UniqueId> name_hash;
   /// The result of `hash_options`, if it is known.
   std::optional<UniqueId> options_hash;
+  /// That of the name of the connection that had the message, without its priority.
+  UniqueId receiver_hash;
 };
 
 /// A record is an empty file in the subdirectory "sources" of the outbox, so it cannot be torn.

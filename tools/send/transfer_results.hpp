@@ -22,7 +22,10 @@ class TransferResults {
     incomplete_identities_.emplace(transfer->identity.value(), transfer);
   }
   /// Reads the SourceRecords. Call it once the outbox is open, if that is a directory.
-  void open_records() { records_.emplace(settings_.sender.outbox); }
+  void open_records(const std::string& connection_name) {
+    records_.emplace(settings_.sender.outbox);
+    receiver_hash_ = hash_fields({connection_name});
+  }
   /// Adds the `pending` record of `transfer`, which has a last part and no input.
   void expect_source(const Transfer& transfer, const SourceKey& key,
                      const std::optional<UniqueId>& options_hash);
@@ -33,6 +36,8 @@ class TransferResults {
   void finish_transfer(Transfer& transfer);
   /// Takes the `ranges` of EventKind::receipts_lost.
   void handle_lost_receipts(const std::vector<StreamRange>& ranges);
+  /// A probe waits for a connection, whose attach reports the receipts that are lost.
+  void set_connected(bool is_connected) { is_connected_ = is_connected; }
   /// For a file that is not sent yet because it is open for writing, with --watch.
   void wait_for_writer(InputFile input);
   /// Deletes a file that has `input.delivered_state`, queues its probe, or reports why it stays.
@@ -42,6 +47,7 @@ class TransferResults {
   /// Probes share one entry, so those of another directory wait until that is unused.
   bool can_start_probe() const;
   /// Returns the transfer of the next probe, or null after reporting a failure.
+  /// It also returns null after removing a raw file that needs only the connection.
   std::shared_ptr<Transfer> start_probe();
   /// Queues the removals that lacked disk space again, if another one has succeeded since.
   void retry_blocked_removals();
@@ -69,6 +75,7 @@ class TransferResults {
     bool is_lost = false;
   };
 
+  bool is_in_lost_range(const MessageId& id) const;
   /// Updates the records with the outcome of `transfer`.
   void record_outcome(Transfer& transfer);
   void sync_removals();
@@ -86,6 +93,7 @@ class TransferResults {
   InputQueue& inputs_;
   const Output& output_;
   bool may_retry_ = true;
+  bool is_connected_ = false;
   std::size_t delivered_count_ = 0;
   std::size_t failed_count_ = 0;
   std::size_t unremoved_count_ = 0;
@@ -100,6 +108,7 @@ class TransferResults {
   std::map<std::filesystem::path, std::vector<InputFile>> unsynced_removals_;
   std::optional<SourceRecords> records_;
   UniqueId options_hash_ = hash_options(settings_.is_raw, settings_.headers);
+  UniqueId receiver_hash_;
   bool has_erased_old_records_ = false;
   bool has_record_error_ = false;
   /// Empty with --watch.
