@@ -139,6 +139,9 @@ func (a *arena) copySenderOptions(options *SenderOptions, callbacks *endpointCal
 		// The next poll would acknowledge a report that HandleEvent has not finished.
 		explicit_acknowledgement: true,
 	})
+	if !options.ExplicitAcknowledgement {
+		result.wrapper_acknowledges = 1
+	}
 	result.uplinks, result.uplink_count = copySlice(a, options.Uplinks, a.copyUplink)
 	C.bridge_set_sender_callbacks(result, callbacks.register())
 	return result

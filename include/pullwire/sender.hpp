@@ -58,6 +58,9 @@ struct SenderOptions {
   /// the network: whoever can put text into a message can use that size to guess the rest. Turn it
   /// on if no message mixes one party's text with another's secrets. See journal/compression.md.
   Compression compression = Compression::none;
+  /// For a binding that sets `explicit_acknowledgement` although its application has not. With
+  /// true, an unacknowledged `outbox_behind` flags no message.
+  bool wrapper_acknowledges = false;
 };
 
 struct ReceiverAddress {

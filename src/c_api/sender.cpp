@@ -100,7 +100,8 @@ SenderOptions convert_options(const pullwire_sender_options& source) {
                         .key_log = wrap_key_log(source.key_log, source.context),
                         .explicit_acknowledgement = read_bool(source.explicit_acknowledgement),
                         .increasing_tags = !read_bool(source.arbitrary_tags),
-                        .udp_only = read_bool(source.udp_only)};
+                        .udp_only = read_bool(source.udp_only),
+                        .wrapper_acknowledges = source.wrapper_acknowledges != 0};
   for (const pullwire_uplink& uplink : read_array(source.uplinks, source.uplink_count, "uplinks")) {
     options.uplinks.push_back(read_uplink(&uplink));
   }

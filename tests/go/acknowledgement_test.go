@@ -46,6 +46,28 @@ func TestAcknowledgementOmitsAReportWhoseHandlerHasPanicked(t *testing.T) {
 	waitUntil(ctx, func() bool { return must(receiver.Statistics(false)).UnacknowledgedReports == 0 })
 }
 
+func TestUnacknowledgedReportFlagsMessagesOnlyWithExplicitAcknowledgement(t *testing.T) {
+	ctx := beginTest(t)
+	for _, isExplicit := range []bool{false, true} {
+		receiver, isFlagged := openReceiver(t, pullwire.ReceiverOptions{ReceiptDirectory: t.TempDir()}), false
+		for _, directory := range []string{t.TempDir(), t.TempDir()} {
+			sender := openSender(t, pullwire.SenderOptions{
+				OutboxName: "main", OutboxDirectory: directory, ArbitraryTags: true, ExplicitAcknowledgement: isExplicit,
+			})
+			connection := connectTo(sender, receiver)
+			for _, tag := range listTags(2) {
+				must(connection.Send(ctx, nil, pullwire.SendOptions{Tag: tag}))
+				batch := must(receiver.ReceiveBatch(ctx, 1))
+				isFlagged = batch[0].Redelivered
+				batch.Consume()
+				must(sender.ReceiveCompletion(ctx))
+			}
+			check(sender.Close())
+		}
+		expectEqual(t, isFlagged, isExplicit)
+	}
+}
+
 func TestDamageReportComesAgainUntilItIsHandled(t *testing.T) {
 	ctx := beginTest(t)
 	receiver, directory := openReceiver(t, pullwire.ReceiverOptions{}), t.TempDir()

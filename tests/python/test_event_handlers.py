@@ -19,6 +19,28 @@ class EventHandlerCase(EndpointCase):
             sender.flush(TIMEOUT)
 
 
+class UnacknowledgedReportTest(EventHandlerCase):
+    def is_flagged_after_a_lost_outbox(self, **options):
+        receiver = self.open_receiver(receipts=self.directory / "receipts")
+        options.update(outbox_name="main", increasing_tags=False)
+        for name in ("first", "second"):
+            with self.open_sender(outbox=self.directory / name, **options) as sender:
+                connection = sender.connect("agg", [self.address])
+                for _ in range(2):
+                    connection.send(b"x")
+                    message = self.receive_message(receiver)
+                    is_flagged = message.redelivered
+                    message.consume()
+                    self.take_completions(sender)
+        return is_flagged
+
+    def test_default_sender_flags_no_new_message(self):
+        self.assertFalse(self.is_flagged_after_a_lost_outbox())
+
+    def test_sender_with_explicit_acknowledgement_flags_each_message(self):
+        self.assertTrue(self.is_flagged_after_a_lost_outbox(explicit_acknowledgement=True))
+
+
 class AsyncioHandlerTest(EventHandlerCase, unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self):
         asyncio.get_running_loop().set_exception_handler(lambda *_: None)

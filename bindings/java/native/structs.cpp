@@ -246,6 +246,7 @@ void decode_fields(Options& options, pullwire_sender_options& target) {
   READ(audit_directory);
   READ(audit_max_size);
   READ(compression);
+  READ(wrapper_acknowledges);
 }
 
 void decode_fields(Options& options, pullwire_connect_options& target) {

@@ -40,8 +40,9 @@ SharedSender open_sender(const Credentials& credentials,
                          const std::string& outbox_name,
                          std::optional<std::uint64_t> outbox_max_size, const py::iterable& uplinks,
                          std::optional<std::uint64_t> max_message_size, int log_descriptor,
-                         std::optional<int> key_log_descriptor, bool increasing_tags, bool udp_only,
-                         const py::object& audit, std::uint8_t compression) {
+                         std::optional<int> key_log_descriptor, bool explicit_acknowledgement,
+                         bool increasing_tags, bool udp_only, const py::object& audit,
+                         std::uint8_t compression) {
   SenderOptions options{
       .credentials = credentials,
       .outbox = Outbox{outbox_directory, outbox_name, outbox_max_size.value_or(Outbox().max_size)},
@@ -51,7 +52,8 @@ SharedSender open_sender(const Credentials& credentials,
       .explicit_acknowledgement = true,
       .increasing_tags = increasing_tags,
       .udp_only = udp_only,
-      .compression = Compression(compression)};
+      .compression = Compression(compression),
+      .wrapper_acknowledges = !explicit_acknowledgement};
   options.audit = read_audit_options(audit);
   options.max_message_size = max_message_size.value_or(options.max_message_size);
   for (const py::handle uplink : uplinks) {

@@ -53,6 +53,8 @@ typedef struct pullwire_sender_options {
   /* A pullwire_compression. It is off because the size of a compressed message can reveal its
      contents; see SenderOptions::compression. */
   uint64_t compression;
+  /* 0 or 1; see SenderOptions::wrapper_acknowledges. */
+  uint64_t wrapper_acknowledges;
 } pullwire_sender_options;
 
 typedef struct pullwire_receiver_address {

@@ -330,6 +330,7 @@ public final class Sender extends Endpoint {
         throw new PullwireException(
             ErrorCode.INVALID_ARGUMENT, "a sender needs onCompletion or onCompletions");
       }
+      options.put("wrapper_acknowledges", !hasExplicitAcknowledgement);
       Sender sender = openEndpoint(
           null, context -> new Sender(this, Native.openSender(options.encode(), context), context));
       int descriptor = sender.handle.call(Native::getSenderDescriptor);
