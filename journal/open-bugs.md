@@ -44,6 +44,14 @@ These tests were seen to fail their final check, but were not run without their 
 | `test_trigger_is_refused_as_replace` | The check for `REPLACE` takes a trigger's `DELETE` and `UPDATE` of one table for one. |
 | `test_listing_changes_backup` | Opening a store records its path, also for a listing. |
 | `test_named_outbox_is_listed_twice` | The attach that names an outbox leaves its former gateway row. |
+| `test_recreated_file_counts_as_pending_file`, `test_copy_of_file_with_future_time_is_not_flagged` | The file looks like [a restored copy](bugs/copied-gateway-imports-twice.md) or [a new file](bugs/flags-follow-wrong-clock.md). Sending or flagging both would avoid the wrong answer. |
+| `test_backlog_grows_after_member_returns` | Lanes move for slowness although all links are full, and each move sends data again. That was traced at four times this test's load. |
+| `test_closed_memory_delays_heavy_senders` | Closed memory admits equal turns, and the weights of a backlog apply only to the link. |
+| `RateCapKeepsLaneAtHungMember` | With a `rate_cap`, no wait counts for a move, whatever the message waits for. It does pass without the cap. |
+| `test_fatal_message_exceeds_max_delivery_count` | Only the receiver's memory counts hand-overs. |
+| `test_scattered_expiries_leave_rows` | Each gap starts a new page of verdicts, and pages are never merged. |
+| `test_search_path_costs_session_for_each_batch` | The store's statements name no schema, so the next claim fails as in an outage. |
+| `test_restore_after_rename_is_refused` | The recorded name is not updated while the database's OID matches. |
 | `test_receive_ignores_priority` | `receive` has one queue for each sender name, and reads no priority. |
 
 Developers found those without a test, as the limits of their fixes:
