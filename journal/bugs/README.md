@@ -173,6 +173,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [`Group::flush` waited for messages that were accepted after the call](group-flush-waits-for-later-message.md) | `GroupTest.FlushIgnoresALaterMessageOfAnotherConnection` |
 | [A group lost its last tag, its order or stored messages when a connection changed its owner](group-loses-a-connection.md) | `ConnectionOwnerTest` |
 | [The first high message went to a store that its connection had refused](urgent-lane-in-another-store.md) | `ConnectionOwnerTest.FirstUrgentMessageTakesTheStoreOfItsConnection` |
+| [The lab's gateways exited at their first high message](lab-gateway-refused-urgent-tag.md) | `LabTest.DurableGatewaysSendBothPriorities` |
+| [Overloaded runs with lanes had violations of unknown kinds](undrained-runs-with-lanes.md) |  |
 
 ## Memory and scheduling
 
@@ -326,6 +328,10 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Behind a pooler, a takeover hung or ended another client's transaction](takeover-watches-wrong-process.md) | `PostgresTermination.BehindATransactionPoolerATakeoverEndsOnlyItsOwnBlocker` |
 | [A takeover's termination got no connection, or blocked the takeover](termination-blocks-its-takeover.md) | `PostgresPool.ConcurrentTakeoversLeaveOneOfTwoConnectionsForTheTermination` |
 | [One waiting write stopped a whole member, and was reported as an outage](write-races-with-slow-apply.md) | `BlockedWriteTest` |
+| [A store kept committing after a dump had been loaded into it](mixed-store-keeps-committing.md) | `PostgresDump.ADumpThatIsLoadedIntoAnotherStoreEndsEveryOwnership` |
+| [The rule for `reject` missed an error after a query's first row](reject-after-failed-row.md) | `TestAnErrorAfterTheFirstRowDecidesARejection` |
+| [A consumer called `apply` again without the flag](repeated-apply-unflagged.md) | `ConsumerTest.EachRepeatedCallOfApplyIsFlagged` |
+| [A PostgreSQL store opened while the data of a restore was being loaded](store-opens-during-data-only-restore.md) | `PostgresDump.NothingAttachesWhileTheDataIsLoadedAfterItsSchema` |
 
 ## Reverts, restores and repeats
 
@@ -403,6 +409,16 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [An ordered message could commit after its successors](successor-passes-unstored-verdict.md) | `RefusalOrderTest` |
 | [An unnamed backup that was restored under a name never attached](two-contest-marks.md) | `Configurations/RegressionSeedTest` |
 | [A wiped outbox that got a name booked its batches again, unflagged and unreported](wiped-outbox-gets-name.md) | `ConnectionOwnerTest.WipedOutboxThatGetsANameIsBehind` |
+| [A reverted sender repeated a message under a new id](acked-message-repeats-under-a-new-id.md) | `DetachedRevertTest.AckedMessageKeepsItsIdWhenARestoreBringsAnotherHistory` |
+| [After a wipe, withdrawn high messages of a group ended as `unknown`](assumed-row-gives-unknown.md) | `AssumedGroupRowTest` |
+| [A binding's sender flagged every message for ever after a lost outbox](bindings-flag-for-ever.md) | `UnacknowledgedReportTest` |
+| [A deferred trigger that created or rewrote a table never committed](deferred-trigger-never-commits.md) | `ADeferredTriggerMayCreateAndRewriteTables` |
+| [A detected stop of the clocks did not count toward an expiry](detected-clock-stop-ignored.md) | `QueuedExpiryTest.DetectedClockStop*` |
+| [A report of lost receipts hid the verdicts of a restored outbox's next stream](lost-range-hides-next-stream.md) | `LostRangeTest` |
+| [A partly confirmed stream hid a stream that the outbox lacked](partly-confirmed-stream-hides-missing-stream.md) | `OwnStreamTest.PartlyConfirmedStreamThatACopyHasSettledHidesNoOther` |
+| [A role that can only read failed on a store of release 0.3.0](reader-cannot-open-earlier-store.md) | `PostgresDump.ARoleThatCanOnlyReadOpensAStoreOfTheEarlierRelease` |
+| [Two bounds omit a rollback report](report-bounds-omit-reports.md) | `KnownReportIssue` |
+| [A sender returns to the original of a promoted copy](sender-returns-to-replaced-store.md) | `SenderReturnsToTheOriginalOfAPromotedCopy` |
 
 ## SQLite
 
@@ -423,6 +439,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A stale SQLite connection destroyed later commits when it closed](stale-sqlite-connection-closes.md) | `SqliteRestore.ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue` |
 | [Tag writes kept SQLite's write lock from the application](tag-writes-starve-sqlite-application.md) | `SqliteFiles.ATagWriteLeavesTheLockFreeForAsLongAsThePreviousOneHeldIt` |
 | [In SQLite, the repair of an older violation hid a new one](sqlite-repair-hides-violation.md) | `test_repair_of_an_older_violation_hides_no_new_one` |
+| [SQLite's check of deferred keys rejected a valid message](sqlite-child-collation-rejects.md) | `test_collation_of_a_child_does_not_decide_its_parent` |
 
 ## Tests and checkers
 
@@ -504,3 +521,4 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A directory that a reload had removed was still emptied](removed-path-still-emptied.md) | `test_reload_drops_the_waiting_files_of_a_removed_directory` |
 | [A restored spool was booked again without a flag](restored-spool-unflagged.md) | `RestoredSpoolTest` |
 | [`send` exited with 0 after the receiver had lost its files](send-ignores-lost-receipts.md) | `test_file_that_the_receiver_loses_during_the_run_is_a_failure` |
+| [A record let `send` delete a file that its receiver did not have](record-deletes-lost-file.md) | `LostReceiptTest` |
