@@ -35,6 +35,8 @@ func TestHigherTagWaitsForASendWithALowerOne(t *testing.T) {
 	expectError(t, receiveValue(ctx, lowerResult), context.Canceled)
 	check(receiveValue(ctx, urgentResult))
 
+	// While the refused tag is missing, the application may hold others behind it.
+	must(group.Send(ctx, nil, pullwire.SendOptions{Tag: tag, Priority: pullwire.PriorityHigh}))
 	must(group.Send(ctx, nil, pullwire.SendOptions{Tag: tag + 3, Priority: pullwire.PriorityHigh}))
 	expectError(t, getError(group.Send(ctx, nil, pullwire.SendOptions{Tag: tag + 2})), pullwire.ErrInvalidArgument)
 }

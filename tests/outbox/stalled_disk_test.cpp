@@ -109,6 +109,83 @@ TEST_F(StalledDiskTest, RepeatedAbortHasTheSameResult) {
   EXPECT_THAT(flush.withdraw_unstored_message(id), IsError(ErrorCode::timeout, "has not stored"));
 }
 
+class WithdrawnTagTest : public StalledDiskTest {
+ protected:
+  void SetUp() override { send_message(connection_, 1); }
+
+  void send_high_message(std::uint64_t tag) {
+    EXPECT_THAT(connection_.send(make_payload(tag, 100), {.tag = tag, .priority = Priority::high}),
+                IsOk());
+  }
+
+  /// Does what `send` does in Go, Java and asyncio when its timeout ends on a stalled disk.
+  void abort_message(std::uint64_t tag) {
+    set_disk_state(DiskState::stalled);
+    const MessageId id = unwrap_result(connection_.try_send(make_payload(tag, 100), {.tag = tag}));
+    EXPECT_THAT(PendingFlush(sender_).withdraw_unstored_message(id),
+                IsError(ErrorCode::timeout, "has not stored"));
+    set_disk_state(DiskState::working);
+  }
+
+  std::optional<std::uint64_t> restart_sender() {
+    std::ignore = sender_.close(0s);
+    sender_.release_outbox();
+    Sender sender = open_sender({.outbox = Outbox::in_directory(directory_.get_path())});
+    return connect_sender(sender, {get_private_address()}).get_recovered_state().last_stored_tag;
+  }
+};
+
+TEST_F(WithdrawnTagTest, LastTagStaysBelowAnAbortedMessage) {
+  abort_message(2);
+  send_high_message(3);
+  EXPECT_EQ(restart_sender(), 1U);
+}
+
+TEST_F(WithdrawnTagTest, HigherTagsOfAnotherConnectionDoNotHideAWithdrawal) {
+  Connection other =
+      unwrap_result(sender_.connect({.name = "other.test", .addresses = {get_private_address()}}));
+  send_message(other, 1000);
+  set_disk_state(DiskState::stalled);
+  EXPECT_THAT(send_without_waiting(2), IsError(ErrorCode::timeout, "has not stored"));
+  set_disk_state(DiskState::working);
+  send_high_message(3);
+  EXPECT_EQ(restart_sender(), 1U);
+}
+
+TEST_F(WithdrawnTagTest, LastTagStaysBelowAPassedMessageWhoseRetryIsAborted) {
+  abort_message(2);
+  send_high_message(3);
+  abort_message(2);
+  // This resubmission is synced after the records of the withdrawal.
+  send_message(connection_, 1);
+  EXPECT_EQ(restart_sender(), 1U);
+}
+
+TEST_F(WithdrawnTagTest, KillDuringTheWriteOfAWithdrawnRetryDoesNotSkipIt) {
+  abort_message(2);
+  send_high_message(3);
+  set_disk_state(DiskState::stalled);
+  const MessageId id = unwrap_result(connection_.try_send(make_payload(2, 100), {.tag = 2}));
+  wait_for_faulty_write();
+  EXPECT_THAT(PendingFlush(sender_).withdraw_unstored_message(id), IsError(ErrorCode::timeout, ""));
+  RecoveredState state;
+  wait_until([&] {
+    const TemporaryDirectory copy;
+    std::filesystem::copy(directory_.get_path(), copy.get_path());
+    Sender sender = open_sender({.outbox = Outbox::in_directory(copy.get_path())});
+    state = connect_sender(sender, {get_private_address()}).get_recovered_state();
+    return state.pending_tags.size() == 2;
+  });
+  EXPECT_THAT(state.pending_tags, ElementsAre(1, 3));
+  EXPECT_EQ(state.last_stored_tag, 1U);
+}
+
+TEST_F(WithdrawnTagTest, AbortedResubmissionDoesNotLowerTheLastTag) {
+  abort_message(1);
+  send_high_message(2);
+  EXPECT_EQ(restart_sender(), 2U);
+}
+
 TEST_F(StalledDiskTest, FlushDoesNotWaitForAMessageWhoseSendTimedOut) {
   Connection other =
       unwrap_result(sender_.connect({.name = "other.test", .addresses = {get_private_address()}}));

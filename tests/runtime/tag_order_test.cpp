@@ -148,6 +148,24 @@ TEST_P(TagOrderTest, LastTagCoversUrgentMessagesOnceTheRefusedOneIsStored) {
   EXPECT_EQ(restart_sender(), tag + 1);
 }
 
+TEST_P(TagOrderTest, MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped) {
+  const std::uint64_t tag = fill_outbox();
+  EXPECT_THAT(send_tag({.tag = tag + 1, .priority = Priority::high}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 4, .priority = Priority::high}), IsOk());
+  Receiver receiver = open_receiver({.listen = {get_private_address()}});
+  wait_until([&] {
+    while (std::optional<Message> message = receiver.receive(0s)) {
+      message->consume();
+    }
+    return static_cast<bool>(sender_->flush(0s));
+  });
+  // The third is a retry. The application still holds `tag + 3`.
+  for (const std::uint64_t offset : {0, 2, 2}) {
+    EXPECT_THAT(send_tag({.tag = tag + offset}), IsOk()) << offset;
+  }
+  EXPECT_EQ(restart_sender(), tag + 2);
+}
+
 TEST_P(TagOrderTest, TagThatArrivesAfterAHigherOneIsRefused) {
   EXPECT_THAT(send_tag({.tag = 2}), IsOk());
   for (const Priority priority : {Priority::normal, Priority::high}) {

@@ -264,8 +264,8 @@ Status SenderRuntime::wait_until_stored(std::uint32_t connection_index, std::uin
                                                   : healthy_deadline;
     if (ledger.was_withdrawn(sequence) || read_clock() >= limit) {
       if (!ledger.was_withdrawn(sequence)) {
+        withdraw_tag(connection_index, ledger.get_unstored_tag(sequence));
         ledger.withdraw_message(sequence);
-        forget_unstored_tags();
       }
       if (ledger.is_withdrawal_in_doubt(sequence)) {
         note_withdrawals(lock);

@@ -189,8 +189,8 @@ class SenderRuntime : public ProcessBound {
   Status wait_for_lower_tags(Lock& lock, const Destination& destination,
                              std::optional<Instant> deadline);
   void wake_blocked_tags();
-  /// Follows a withdrawal, which must leave its tag without effect.
-  void forget_unstored_tags();
+  /// Belongs to a withdrawal, after which `last_stored_tag` must not cover `tag`.
+  void withdraw_tag(std::uint32_t connection_index, std::uint64_t tag);
   /// Passes a message for which there is space to the core.
   Result<MessageId> accept_message(Instant now, const Destination& destination,
                                    SharedPayload payload, const SendOptions& options,

@@ -23,11 +23,31 @@ std::uint64_t TagOrder::Series::find_lowest_tag() const {
   return lowest != reserved_tags.end() ? *lowest : UINT64_MAX;
 }
 
+void TagOrder::Series::add_refused_tag(std::uint64_t tag) {
+  if (tag != UINT64_MAX) {
+    refused_tags = {refused_tags.begin < refused_tags.end ? std::min(refused_tags.begin, tag) : tag,
+                    std::max(refused_tags.end, tag + 1)};
+  }
+}
+
+std::optional<std::uint64_t> TagOrder::Series::find_passed_tag() const {
+  if (has_passed_refused_tag()) {
+    return refused_tags.begin;
+  }
+  return highest_tag < recovered_tag ? std::optional(highest_tag + 1) : std::nullopt;
+}
+
 void TagOrder::add_series(std::size_t end_index, const RecoveredTags& tags) {
   const std::lock_guard lock(mutex_);
   series_.push_back({.end_index = end_index,
                      .highest_tag = tags.find_resume_tag().value_or(0),
                      .recovered_tag = tags.last_high_tag.value_or(0)});
+}
+
+Interval TagOrder::get_connection_indexes(std::uint32_t connection_index) {
+  const std::lock_guard lock(mutex_);
+  const Series* series = &get_series(connection_index);
+  return {series == series_.data() ? 0 : std::prev(series)->end_index, series->end_index};
 }
 
 void TagOrder::allow_late_tags() {
@@ -79,6 +99,9 @@ Result<bool> TagOrder::reserve_tag(std::uint32_t connection_index, std::uint64_t
     add_offered_tag(tag);
     series.reserved_tags.insert(std::ranges::upper_bound(series.reserved_tags, tag), tag);
     return true;
+  }
+  if (tag >= series.refused_tags.begin && tag < series.refused_tags.end) {
+    add_offered_tag(tag);
   }
   if (tag == series.highest_tag || tag <= unchecked_tag_ || offered_tags_.contains(tag)) {
     return false;
@@ -135,11 +158,20 @@ bool TagOrder::take_blocked_flag() {
 
 void TagOrder::mark_refused(std::uint32_t connection_index, std::uint64_t tag) {
   const std::lock_guard lock(mutex_);
-  Series& series = get_series(connection_index);
-  if (Interval& refused = series.refused_tags; tag > series.highest_tag && tag != UINT64_MAX) {
-    refused = {refused.begin < refused.end ? std::min(refused.begin, tag) : tag,
-               std::max(refused.end, tag + 1)};
+  if (Series& series = get_series(connection_index); tag > series.highest_tag) {
+    series.add_refused_tag(tag);
   }
+}
+
+std::optional<std::uint64_t> TagOrder::mark_withdrawn(std::uint32_t connection_index,
+                                                      std::uint64_t tag) {
+  if (!is_enabled_) {
+    return std::nullopt;
+  }
+  const std::lock_guard lock(mutex_);
+  Series& series = get_series(connection_index);
+  series.add_refused_tag(tag);
+  return series.find_passed_tag();
 }
 
 std::optional<std::uint64_t> TagOrder::accept_tag(std::uint32_t connection_index, std::uint64_t tag,
@@ -149,24 +181,26 @@ std::optional<std::uint64_t> TagOrder::accept_tag(std::uint32_t connection_index
   }
   const std::lock_guard lock(mutex_);
   Series& series = get_series(connection_index);
-  series.highest_tag = std::max(series.highest_tag, tag);
   // Normal messages come in order, so the application has repeated or dropped the lower ones.
   Interval& refused = series.refused_tags;
   if (tag == refused.begin || (tag > refused.begin && priority == Priority::normal)) {
     refused = tag < refused.end ? Interval{tag + 1, refused.end} : Interval();
   }
-  if (refused.begin < std::min(refused.end, series.highest_tag)) {
-    return refused.begin;
+  if (priority == Priority::high) {
+    series.urgent_tag = std::max(series.urgent_tag, tag);
+    if (refused.begin < std::min(refused.end, tag) && tag - 1 > series.highest_tag) {
+      series.add_refused_tag(tag - 1);
+    }
   }
-  return series.highest_tag < series.recovered_tag ? std::optional(series.highest_tag + 1)
-                                                   : std::nullopt;
+  series.highest_tag = std::max(series.highest_tag, tag);
+  return series.find_passed_tag();
 }
 
 void TagOrder::forget_unstored_tags(std::uint64_t stored_tag) {
   const std::lock_guard lock(mutex_);
   for (Series& series : series_) {
     // An unstored message that has passed a refused one may yet be stored.
-    if (series.refused_tags.begin >= std::min(series.refused_tags.end, series.highest_tag)) {
+    if (!series.has_passed_refused_tag()) {
       series.highest_tag = std::min(series.highest_tag, std::max(stored_tag, recovered_tag_));
     }
   }

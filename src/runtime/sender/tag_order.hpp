@@ -29,6 +29,7 @@ struct RecoveredTags {
 /// - A new tag waits while a call with a lower new tag is waiting.
 /// - A tag that is not new is refused, unless it may be a resubmission or a retry.
 /// - If a high message passes a normal tag whose call has failed, the outbox records that tag.
+///   The tags that it skips may be normal messages that the application holds behind that one.
 ///
 /// Thread-safe. Each method takes the index of any connection that `add_series` has covered.
 class TagOrder {
@@ -40,6 +41,7 @@ class TagOrder {
 
   /// Starts a series for the connections below `end_index` that have none.
   void add_series(std::size_t end_index, const RecoveredTags& tags);
+  Interval get_connection_indexes(std::uint32_t connection_index);
   /// Ends the refusals, because a report may make the application resubmit any tag.
   void allow_late_tags();
 
@@ -60,6 +62,8 @@ class TagOrder {
 
   /// Notes that a normal message has found no room, and that the application may repeat it.
   void mark_refused(std::uint32_t connection_index, std::uint64_t tag);
+  /// The same for one that has been accepted. Returns the series' StoredPassedTag.
+  std::optional<std::uint64_t> mark_withdrawn(std::uint32_t connection_index, std::uint64_t tag);
   /// Returns the series' StoredPassedTag from this message on.
   std::optional<std::uint64_t> accept_tag(std::uint32_t connection_index, std::uint64_t tag,
                                           Priority priority);
@@ -73,13 +77,20 @@ class TagOrder {
     std::uint64_t highest_tag = 0;
     /// The highest stored tag of earlier starts, which exceeds `highest_tag` after a passed tag.
     std::uint64_t recovered_tag = 0;
+    /// The highest tag with Priority::high, including `recovered_tag`.
+    std::uint64_t urgent_tag = recovered_tag;
     /// Sorted.
     std::vector<std::uint64_t> reserved_tags;
-    /// Covers the tags of `mark_refused` that the application may still repeat.
+    /// Covers the refused, withdrawn and held normal tags that the application may still send.
     Interval refused_tags;
 
     /// Returns the lowest reserved tag that is still new, or UINT64_MAX.
     std::uint64_t find_lowest_tag() const;
+    void add_refused_tag(std::uint64_t tag);
+    bool has_passed_refused_tag() const {
+      return refused_tags.begin < std::min(refused_tags.end, urgent_tag);
+    }
+    std::optional<std::uint64_t> find_passed_tag() const;
   };
   struct RetainedTag {
     std::uint32_t connection_index = 0;

@@ -114,12 +114,26 @@ Status SenderRuntime::wait_for_lower_tags(Lock& lock, const Destination& destina
   return {};
 }
 
-void SenderRuntime::forget_unstored_tags() {
-  std::optional<std::uint64_t> tag;
+void SenderRuntime::withdraw_tag(std::uint32_t connection_index, std::uint64_t tag) {
+  OutboxScheduler& outbox = core_.get_outbox();
+  const Interval series_indexes = tag_order_.get_connection_indexes(connection_index);
+  std::uint64_t stored_tag = 0;
+  std::uint64_t stored_normal_tag = 0;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
-    tag = std::max(tag, core_.get_outbox().get_ledger(index).get_last_stored_tag());
+    const std::uint64_t last_tag = outbox.get_ledger(index).get_last_stored_tag().value_or(0);
+    stored_tag = std::max(stored_tag, last_tag);
+    if (connections_[index].priority == Priority::normal && index >= series_indexes.begin &&
+        index < series_indexes.end) {
+      stored_normal_tag = std::max(stored_normal_tag, last_tag);
+    }
   }
-  tag_order_.forget_unstored_tags(tag.value_or(0));
+  if (connections_[connection_index].priority == Priority::normal && tag > stored_normal_tag) {
+    const auto passed_tag = tag_order_.mark_withdrawn(connection_index, tag);
+    if (const auto lane_index = core_.find_urgent_lane(connection_index)) {
+      outbox.get_ledger(*lane_index).store_passed_tag(read_clock(), passed_tag);
+    }
+  }
+  tag_order_.forget_unstored_tags(stored_tag);
 }
 
 void SenderRuntime::wake_blocked_tags() {

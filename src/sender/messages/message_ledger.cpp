@@ -230,7 +230,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   const bool has_headers = !options.headers.empty();
   const auto size = static_cast<std::uint32_t>(payload.bytes.size()) + saved_size;
   meter_.add_message(size);
-  unstored_sizes_.push_back(size);
+  unstored_messages_.push_back({options.tag, size});
   if (context_.is_durable) {
     queue_.set_accepted_sequence(next_sequence_);
     if (sequence == streams_.back().first_sequence) {
@@ -647,7 +647,7 @@ void MessageLedger::handle_committed_record(Instant now, const OutboxRecord& rec
 
 void MessageLedger::handle_stored_sequence(Instant now, const StoredMessage* message) {
   const std::uint64_t sequence = stored_sequence_++;
-  unstored_sizes_.pop_front();
+  unstored_messages_.pop_front();
   budget_.set_unstored_count(next_sequence_ - stored_sequence_);
   cancellations_.handle_stored_message(now, sequence);
   if (sequence < queue_.get_next_sequence()) {

@@ -57,6 +57,9 @@ class MessageLedger {
     return !queue_.has_unreported_message(end_sequence) &&
            !backlog_.has_message_below(end_sequence);
   }
+  std::uint64_t get_unstored_tag(std::uint64_t sequence) const {
+    return unstored_messages_[sequence - stored_sequence_].tag;
+  }
   /// Takes back a message that is not stored yet. It is never sent, and gets no completion.
   void withdraw_message(std::uint64_t sequence);
   bool was_withdrawn(std::uint64_t sequence) const { return all_withdrawals_.contains(sequence); }
@@ -129,7 +132,8 @@ class MessageLedger {
             {streams_.back().stream_id, stored_sequence_},
             doubtful_withdrawals_,
             last_stored_tag_,
-            context_.has_increasing_tags};
+            context_.has_increasing_tags,
+            passed_tag_};
   }
   bool is_withdrawal_in_doubt(std::uint64_t sequence) const {
     return doubtful_withdrawals_.contains(sequence);
@@ -189,7 +193,7 @@ class MessageLedger {
   void queue_message(OutgoingMessage message);
   void answer_message(Instant now, const OutgoingMessage& message, const OutcomeRun& run);
   std::uint32_t get_unstored_size(std::uint64_t sequence) const {
-    return unstored_sizes_[sequence - stored_sequence_];
+    return unstored_messages_[sequence - stored_sequence_].size;
   }
   void handle_stored_sequence(Instant now, const StoredMessage* message);
   void report_damage(std::vector<StreamRange> ranges);
@@ -211,8 +215,12 @@ class MessageLedger {
   PayloadSwapper swapper_{queue_, budget_};
   std::uint64_t next_sequence_;
   std::uint64_t stored_sequence_;
-  /// Of the messages from `stored_sequence_` on.
-  RingBuffer<std::uint32_t> unstored_sizes_;
+  struct UnstoredMessage {
+    std::uint64_t tag = 0;
+    std::uint32_t size = 0;
+  };
+  /// Those from `stored_sequence_` on.
+  RingBuffer<UnstoredMessage> unstored_messages_;
   /// The arguments of `extend_flush`.
   std::uint64_t flush_sequence_ = 0;
   Instant flush_expiry_time_;

@@ -307,12 +307,15 @@ void OutboxScheduler::abandon_messages() {
 
 std::vector<Withdrawal> OutboxScheduler::list_withdrawals() const {
   std::vector<Withdrawal> withdrawals;
+  bool has_sequences = false;
   for (const MessageLedger* ledger : ledgers_) {
-    if (Withdrawal withdrawal = ledger->get_withdrawal(); !withdrawal.sequences.empty()) {
+    Withdrawal withdrawal = ledger->get_withdrawal();
+    has_sequences |= !withdrawal.sequences.empty();
+    if (!withdrawal.sequences.empty() || withdrawal.passed_tag) {
       withdrawals.push_back(std::move(withdrawal));
     }
   }
-  return withdrawals;
+  return has_sequences ? withdrawals : std::vector<Withdrawal>();
 }
 
 void OutboxScheduler::close() {

@@ -248,6 +248,8 @@ struct Withdrawal {
   std::optional<std::uint64_t> last_stored_tag;
   /// As in StoredMessage. It is equal for all withdrawals of one sender.
   bool keeps_higher_tag = true;
+  /// Of an urgent lane. The commit that is in doubt may have cleared its StoredPassedTag.
+  std::optional<std::uint64_t> passed_tag;
 };
 
 /// Not thread-safe. Its reads see the last successful commit, and fail only with `storage`.

@@ -33,6 +33,8 @@ Result<std::vector<Withdrawal>> read_withdrawals(Directory& directory, const Uni
               .first_unstored_id = {start->stream_id, start->first_sequence}};
     } else if (const auto* cancellation = std::get_if<StoredCancellation>(&record)) {
       next.sequences.insert(cancellation->sequences);
+    } else if (const auto* passed_tag = std::get_if<StoredPassedTag>(&record)) {
+      next.passed_tag = passed_tag->tag;
     } else if (const auto* last_tag = std::get_if<StoredLastTag>(&record)) {
       next.last_stored_tag = last_tag->tag;
       withdrawals.push_back(next);
@@ -56,6 +58,9 @@ Status write_withdrawal_file(Directory& directory, const UniqueId& log_id,
     encoder.add_record(StreamStart{id.stream_id, id.sequence});
     for (const Interval& sequences : withdrawal.sequences) {
       encoder.add_record(StoredCancellation{sequences});
+    }
+    if (withdrawal.passed_tag) {
+      encoder.add_record(StoredPassedTag{withdrawal.passed_tag});
     }
     encoder.add_record(StoredLastTag{withdrawal.last_stored_tag});
   }
@@ -81,8 +86,14 @@ Result<std::vector<OutboxRecord>> read_withdrawal_file(Directory& directory, con
     return withdrawals.error();
   }
   std::vector<OutboxRecord> records;
-  for (const auto& [name, first_id, sequences, last_stored_tag, keeps_higher_tag] : *withdrawals) {
+  std::vector<OutboxRecord> passed_tags;
+  for (const auto& [name, first_id, sequences, last_stored_tag, keeps_higher_tag, passed_tag] :
+       *withdrawals) {
     const ConnectionState& connection = state.get_connection(name);
+    if (passed_tag && connection.get_last_stored_tag() &&
+        *passed_tag < connection.export_connection().passed_tag.value_or(UINT64_MAX)) {
+      passed_tags.push_back({name, StoredPassedTag{passed_tag}});
+    }
     // If the commit was lost, a later start may have used these sequences.
     const auto& streams = connection.get_streams();
     const auto stream = std::ranges::find(streams, first_id.stream_id, &StreamStart::stream_id);
@@ -107,6 +118,10 @@ Result<std::vector<OutboxRecord>> read_withdrawal_file(Directory& directory, con
       last_tag.tag = std::max(tag, keeps_higher_tag ? last_tag.tag.value_or(0) : 0);
     }
     records.push_back({name, last_tag});
+  }
+  // Without a message to withdraw, the journal is as recent as the file, or lacks that commit.
+  if (!records.empty()) {
+    std::ranges::move(passed_tags, std::back_inserter(records));
   }
   return records;
 }

@@ -22,7 +22,11 @@ class TagOrderTest extends EndpointCase {
     lower.thread().interrupt();
     assertInstanceOf(InterruptedException.class, lower.getFailure());
     higher.future().get();
+    // The refused tag and the one behind it are still valid, and a tag that comes late is not.
+    for (int offset : new int[] {0, 1, 4}) {
+      connection.send(PAYLOAD, SendOptions.ofTag(tag + offset).withPriority(Priority.HIGH));
+    }
     assertFails(
-        ErrorCode.INVALID_ARGUMENT, () -> connection.send(PAYLOAD, SendOptions.ofTag(tag + 1)));
+        ErrorCode.INVALID_ARGUMENT, () -> connection.send(PAYLOAD, SendOptions.ofTag(tag + 3)));
   }
 }
