@@ -19,6 +19,7 @@ int main(int argument_count, char** arguments) {
     std::cerr << receiver.error().message << '\n';
     return 2;
   }
+  std::cerr << "listening\n";
   while (auto message = receiver->receive(kNoTimeout)) {
     if (const auto code = static_cast<std::uint32_t>(std::stoul(arguments[5]))) {
       std::cout << "rejected\n" << std::flush;

@@ -113,6 +113,8 @@ class RestoredSpoolTest(TransferCase):
         self.aggregator = self.start_program(
             program, *self.list_pem_files("agg"), self.address, "0"
         )
+        # A message that an outbox has stored before the receiver opened is flagged.
+        self.aggregator.wait_for_error("listening")
         self.write_file("spool/first", b"first")
         self.send_files(*self.OPTIONS)
         for name in "ab":
