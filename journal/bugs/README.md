@@ -244,6 +244,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A moved outbox lost its backlog in a power loss, although it was open](moved-outbox-loses-segments.md) | `UnsyncedCopySurvivesAPowerLossOnceItIsOpen` |
 | [A second abort of an unstored message answered that it was stored](repeated-abort-reports-stored.md) | `StalledDiskTest.RepeatedAbortHasTheSameResult` |
 | [After a timed-out `send` and a kill, `last_stored_tag` named an older batch](withdrawal-gives-older-last-tag.md) | `OutboxOpeningTest.WithdrawalLeavesTheLatestOrTheHighestOfTheOtherTags` |
+| [`last_stored_tag` skipped a message that was held back or withdrawn](last-tag-skips-held-or-withdrawn-send.md) | `TagOrderTest.MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped` |
 
 ## Paths and congestion
 
