@@ -58,7 +58,8 @@ class LibraryTest(EndpointCase):
             return member
 
         self.open_receiver()
-        member = open_member("127.0.0.1:0")
+        # On a shared address, another test could take the port while it is closed.
+        member = open_member(self.address.split(":")[0] + ":0")
         [address] = member.get_addresses()
         self.close_endpoint(member)
         sender = self.open_sender(outbox_name="spool")
