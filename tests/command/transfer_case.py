@@ -47,9 +47,12 @@ class TransferCase(CommandCase):
         return list(directory.glob("inbox/.partial/gw1/*"))
 
     def count_pending_messages(self) -> int:
+        """Returns -1 if the outbox cannot be read, as before its creation or while it changes."""
         arguments: list[Argument] = [COMMAND, "inspect", "--export", self.directory / "out"]
-        lines = subprocess.run(arguments, capture_output=True, text=True).stdout.splitlines()
-        rows = [line.split(",") for line in lines if ",pending," in line]
+        result = subprocess.run(arguments, capture_output=True, text=True)
+        if result.returncode != 0:
+            return -1
+        rows = [line.split(",") for line in result.stdout.splitlines() if ",pending," in line]
         return sum(int(row[3]) - int(row[2]) for row in rows)
 
     def fill_outbox(self, message_count: int, *arguments: Argument) -> None:
