@@ -5,6 +5,7 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [The baseline](baseline.md)
 - [What the correctness fixes cost](cost-of-the-fixes.md)
 - [What the delivery rules cost](cost-of-the-rules.md)
+- [What closing the losses and wrong answers cost](cost-of-closing-losses.md)
 - [What durability costs, and how fast a restart recovers](durable-measurements.md)
 - [The final series](final-series.md)
 - [The redesign on idle machines and on a cluster](fleet-on-real-machines.md)
