@@ -21,3 +21,4 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [Tracing four missed targets](traced-targets.md)
 - [Figures of earlier builds](earlier-figures.md)
 - [The series of release 0.3.0](release-series.md)
+- [The full rate on several machines, with admitted moves](full-rate-with-admitted-moves.md)
