@@ -327,7 +327,8 @@ Result<CheckedRun> check_records(const Scenario& scenario, const RunMetadata& me
     return timeline.error();
   }
   CheckedRun run{.timeline = *std::move(timeline),
-                 .gateway_totals = merge_gateway_totals(records.gateways)};
+                 .gateway_totals = merge_gateway_totals(records.gateways),
+                 .reconnects = std::move(records.reconnects)};
   Checker checker(scenario, metadata, run);
   if (const Status status = checker.check_send_buffers(records.gateways); !status) {
     return status.error();

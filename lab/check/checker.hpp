@@ -73,6 +73,8 @@ struct CheckedRun {
   std::vector<TimelineSample> timeline;
   /// Merged over all gateways.
   GatewayTotals gateway_totals;
+  /// In any order, with any number of samples per second.
+  std::vector<ReconnectSample> reconnects;
   Violations violations;
   /// Empty if the run is valid.
   std::vector<std::string> invalid_reasons;

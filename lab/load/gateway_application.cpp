@@ -1,5 +1,7 @@
 #include "lab/load/gateway_application.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 
@@ -17,14 +19,20 @@ constexpr Duration kPayloadLead = 2 * kMaxWait;
 /// The longest wait while the start time is unknown.
 constexpr Duration kStartPollInterval = RunControl::kMinStartNotice / 2;
 
+std::uint32_t get_last_second(const Scenario& scenario) {
+  return to_scenario_second(scenario.duration + scenario.drain_timeout, scenario.time_dilation);
+}
+
 class GatewayApplication final : public GatewayListener {
  public:
   GatewayApplication(const RunContext& context, std::uint32_t gateway, GatewayTransport& transport,
-                     GatewayTotals& totals, std::vector<MessageFlow> flows)
+                     GatewayTotals& totals, RecordFile<ReconnectSample> reconnects,
+                     std::vector<MessageFlow> flows)
       : context_(context),
         gateway_(gateway),
         transport_(transport),
         totals_(totals),
+        reconnects_(std::move(reconnects)),
         flows_(std::move(flows)) {}
 
   Status run_until(const std::stop_token& stop) {
@@ -65,8 +73,16 @@ class GatewayApplication final : public GatewayListener {
       context_.get_control().mark_gateway_ready(gateway_);
     }
   }
-  void handle_disconnected(std::uint32_t /*aggregator*/) override {
-    totals_.reconnects += is_finished_ ? 0 : 1;
+  void handle_disconnected(ReconnectCause cause) override {
+    if (is_finished_) {
+      return;
+    }
+    ++totals_.reconnects;
+    const Scenario& scenario = context_.get_scenario();
+    const std::uint32_t second = std::min(
+        to_scenario_second(context_.get_time(), scenario.time_dilation), get_last_second(scenario));
+    reconnects_[second].second = second;
+    reconnects_[second].add_reconnect(cause);
   }
   void handle_outcome(std::uint32_t aggregator, std::uint64_t index, Outcome outcome) override {
     flows_[aggregator].handle_outcome(index, outcome);
@@ -170,6 +186,8 @@ class GatewayApplication final : public GatewayListener {
   std::uint32_t gateway_;
   GatewayTransport& transport_;
   GatewayTotals& totals_;
+  /// By second.
+  RecordFile<ReconnectSample> reconnects_;
   Instant connect_time_;
   /// By aggregator.
   std::vector<MessageFlow> flows_;
@@ -192,7 +210,15 @@ Status run_gateway_application(const RunContext& context, std::uint32_t gateway,
     }
     flows.push_back(*std::move(flow));
   }
-  return GatewayApplication(context, gateway, transport, totals, std::move(flows)).run_until(stop);
+  auto reconnects = RecordFile<ReconnectSample>::open(
+      context.get_record_path(fmt::format("reconnects-{}", gateway)),
+      get_last_second(context.get_scenario()) + 1);
+  if (!reconnects) {
+    return reconnects.error();
+  }
+  return GatewayApplication(context, gateway, transport, totals, *std::move(reconnects),
+                            std::move(flows))
+      .run_until(stop);
 }
 
 }  // namespace pullwire::lab

@@ -22,7 +22,7 @@ class GatewayListener {
  public:
   virtual ~GatewayListener() = default;
   virtual void handle_connected(std::uint32_t aggregator) = 0;
-  virtual void handle_disconnected(std::uint32_t aggregator) = 0;
+  virtual void handle_disconnected(ReconnectCause cause) = 0;
   virtual void handle_outcome(std::uint32_t aggregator, std::uint64_t index, Outcome outcome) = 0;
   /// The outbox has stored the submitted messages with an index below `end_index`.
   virtual void handle_stored(std::uint32_t aggregator, std::uint64_t end_index) = 0;

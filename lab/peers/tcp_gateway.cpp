@@ -93,7 +93,7 @@ class TcpGateway final : public GatewayTransport {
     if (is_connected_[aggregator]) {
       listener.handle_connected(aggregator);
     } else {
-      listener.handle_disconnected(aggregator);
+      listener.handle_disconnected(ReconnectCause::other);
     }
   }
 

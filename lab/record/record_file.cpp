@@ -19,11 +19,12 @@ constexpr std::size_t kHeaderSize = 64;
 template <typename Record>
 constexpr std::uint64_t get_type_tag() {
   constexpr std::uint64_t kMagic = 0x5057'5245'0000'0000;
-  constexpr std::uint64_t kKind = std::is_same_v<Record, SendRecord>       ? 1
-                                  : std::is_same_v<Record, ReceiveRecord>  ? 2
-                                  : std::is_same_v<Record, TimelineSample> ? 3
-                                  : std::is_same_v<Record, LedgerCount>    ? 5
-                                                                           : 4;
+  constexpr std::uint64_t kKind = std::is_same_v<Record, SendRecord>        ? 1
+                                  : std::is_same_v<Record, ReceiveRecord>   ? 2
+                                  : std::is_same_v<Record, TimelineSample>  ? 3
+                                  : std::is_same_v<Record, LedgerCount>     ? 5
+                                  : std::is_same_v<Record, ReconnectSample> ? 6
+                                                                            : 4;
   return kMagic | kKind << 24U | sizeof(Record);
 }
 
@@ -132,6 +133,7 @@ template class RecordFile<SendRecord>;
 template class RecordFile<ReceiveRecord>;
 template class RecordFile<LedgerCount>;
 template class RecordFile<TimelineSample>;
+template class RecordFile<ReconnectSample>;
 template class RecordFile<GatewayTotals>;
 template class RecordFile<ControlSlot>;
 
@@ -151,6 +153,7 @@ Result<Records> read_records(const std::filesystem::path& directory) {
         !append_used_records(*mapping, records.receives) &&
         !append_used_records(*mapping, records.ledger_counts) &&
         !append_used_records(*mapping, records.samples) &&
+        !append_used_records(*mapping, records.reconnects) &&
         !append_used_records(*mapping, records.gateways)) {
       return make_format_error(entry->path(), "is truncated or has an unknown format");
     }

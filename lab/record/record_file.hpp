@@ -13,7 +13,7 @@ namespace pullwire::lab {
 /// read_records() reads the files whose name ends in this.
 inline constexpr std::string_view kRecordFileExtension = ".records";
 
-/// `Record` is SendRecord, ReceiveRecord, LedgerCount, TimelineSample or GatewayTotals.
+/// `Record` is ControlSlot or the element type of a member of Records.
 /// Copies share the mapping.
 template <typename Record>
 class RecordFile {

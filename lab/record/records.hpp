@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "lab/record/histogram.hpp"
+#include "lab/record/reconnects.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire::lab {
@@ -152,6 +153,7 @@ struct Records {
   std::vector<TimelineSample> samples;
   std::vector<GatewayTotals> gateways;
   std::vector<LedgerCount> ledger_counts;
+  std::vector<ReconnectSample> reconnects;
 };
 
 }  // namespace pullwire::lab

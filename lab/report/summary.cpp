@@ -15,6 +15,8 @@ struct MessageTotals {
   std::uint64_t rejected_count = 0;
   std::uint64_t destroyed_count = 0;
   std::uint64_t redelivered_count = 0;
+  std::uint64_t handed_count = 0;
+  std::uint64_t flagged_count = 0;
   std::uint64_t payload_bytes = 0;
   std::uint64_t window_offered_bytes = 0;
   std::uint64_t window_confirmed_bytes = 0;
@@ -29,6 +31,8 @@ MessageTotals count_messages(const SummaryInput& input) {
     totals.rejected_count += row.outcome == RecordedOutcome::rejected ? 1 : 0;
     totals.destroyed_count += row.copy_destroyed ? 1 : 0;
     totals.redelivered_count += row.redelivered_count;
+    totals.handed_count += row.handed_count > 0 ? 1 : 0;
+    totals.flagged_count += row.redelivered_count > 0 ? 1 : 0;
     totals.payload_bytes += row.size;
     totals.window_offered_bytes += is_in_window(input.scenario, row.due_ns) ? row.size : 0;
     totals.window_taken_count += is_in_window(input.scenario, row.taken_ns) ? 1 : 0;
@@ -74,10 +78,12 @@ Json summarize_throughput(const SummaryInput& input, const MessageTotals& totals
             {"unconfirmed", offered_count - totals.delivered_count - totals.rejected_count},
             {"destroyed", totals.destroyed_count},
             {"redelivered", totals.redelivered_count}}},
+          {"flagged_percent", to_ratio(totals.flagged_count * 100, totals.handed_count)},
           {"confirmed_per_s", to_ratio(totals.window_confirmed_count, window_s)},
           {"offered_mb_s", to_ratio(totals.window_offered_bytes, window_s * 1e6)},
           {"goodput_mb_s", to_ratio(totals.window_confirmed_bytes, window_s * 1e6)},
           {"reconnects", input.run.gateway_totals.reconnects},
+          {"reconnects_by_cause", count_reconnects_by_cause(input.run.reconnects)},
           {"max_connect_ms", to_milliseconds(connect_ns == 0 ? kNoTime : connect_ns)}};
 }
 
@@ -157,6 +163,18 @@ Json summarize_lateness(const SummaryInput& input) {
 }
 
 }  // namespace
+
+Json count_reconnects_by_cause(std::span<const ReconnectSample> samples) {
+  Json counts;
+  for (std::size_t cause = 0; cause < kReconnectCauseNames.size(); ++cause) {
+    std::uint64_t count = 0;
+    for (const ReconnectSample& sample : samples) {
+      count += sample.counts[cause];
+    }
+    counts[std::string(kReconnectCauseNames[cause])] = count;
+  }
+  return counts;
+}
 
 Json make_summary(const SummaryInput& input) {
   auto events = std::async(std::launch::async, summarize_events, std::cref(input));

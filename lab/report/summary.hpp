@@ -26,6 +26,9 @@ Json summarize_latency(const SummaryInput& input);
 Json summarize_events(const SummaryInput& input);
 Json summarize_faults(const SummaryInput& input);
 
+/// Returns the sum over `samples` for each cause.
+Json count_reconnects_by_cause(std::span<const ReconnectSample> samples);
+
 inline Json to_milliseconds(std::int64_t time_ns) {
   return time_ns == kNoTime ? Json() : Json(static_cast<double>(time_ns) / 1e6);
 }

@@ -134,6 +134,8 @@ Json summarize_seconds(const SummaryInput& input) {
     std::vector<std::int64_t> floor_latencies;
     std::uint64_t taken_count = 0;
     std::uint64_t confirmed_count = 0;
+    std::uint64_t flagged_count = 0;
+    std::vector<ReconnectSample> reconnects;
   };
   std::vector<Second> seconds;
   const auto find_second = [&](std::int64_t time_ns) -> Second& {
@@ -152,7 +154,11 @@ Json summarize_seconds(const SummaryInput& input) {
     }
     if (row.confirmed_ns != kNoTime) {
       ++find_second(row.confirmed_ns).confirmed_count;
+      find_second(row.confirmed_ns).flagged_count += row.redelivered_count > 0 ? 1 : 0;
     }
+  }
+  for (const ReconnectSample& sample : input.run.reconnects) {
+    find_second(sample.second * kSecondNs).reconnects.push_back(sample);
   }
   Json rows = Json::array();
   for (Second& second : seconds) {
@@ -161,6 +167,8 @@ Json summarize_seconds(const SummaryInput& input) {
          {"offered", second.latencies.size()},
          {"taken", second.taken_count},
          {"confirmed", second.confirmed_count},
+         {"flagged", second.flagged_count},
+         {"reconnects", count_reconnects_by_cause(second.reconnects)},
          {"p50_ms", to_milliseconds(select_percentile(second.latencies, 0.5))},
          {"p99_ms", to_milliseconds(select_percentile(second.latencies, 0.99))},
          {"max_ms", to_milliseconds(select_percentile(second.latencies, 1))},

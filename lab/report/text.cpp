@@ -67,6 +67,13 @@ void add_delivery(const Json& summary, Lines& lines) {
                      format_duration(summary["longest_confirmation_gap"]["duration_ms"]),
                      summary["reconnects"].dump())});
   }
+  if (summary["reconnects"] > 0) {
+    std::string text;
+    for (const auto& [cause, count] : summary["reconnects_by_cause"].items()) {
+      text += fmt::format("{}{} {}", text.empty() ? "" : ", ", count.dump(), cause);
+    }
+    lines.push_back({"reconnects", text});
+  }
 }
 
 std::string format_fault(const Json& fault) {

@@ -45,6 +45,7 @@ class Gateway final : public SenderApplication {
 
   SenderHost& get_host() { return host_; }
   const lab::GatewayTotals& get_totals() const { return totals_; }
+  const std::vector<lab::ReconnectSample>& get_reconnects() const { return reconnects_; }
   /// Returns the time since t=0 at which each of its connections had been connected, or the
   /// maximum.
   Duration get_connect_time() const { return connect_time_; }
@@ -86,6 +87,7 @@ class Gateway final : public SenderApplication {
   std::vector<lab::SendBufferMeter> unconfirmed_bytes_;
   const lab::SendBufferMeter empty_meter_;
   lab::GatewayTotals totals_;
+  std::vector<lab::ReconnectSample> reconnects_;
   /// Until `connect_time_` is set, the connections that have been connected.
   std::set<std::string> connected_names_;
   Duration connect_time_ = Duration::max();

@@ -279,6 +279,7 @@ class ScenarioSimulation {
     };
     for (Gateway& gateway : gateways_) {
       result.records.gateways.push_back(gateway.get_totals());
+      std::ranges::copy(gateway.get_reconnects(), std::back_inserter(result.records.reconnects));
       if (const SenderHost& host = gateway.get_host(); host.get_process().is_alive()) {
         add_counter("retransmitted_bytes",
                     host.get_core().get_statistics(host.read_clock()).retransmitted_bytes);

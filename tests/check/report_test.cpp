@@ -54,6 +54,22 @@ TEST_F(ReportTest, AttributesEachSecondAndHandshakeToOneFault) {
        "worst_second_p99_ms": null, "handshakes": 0}])"));
 }
 
+TEST_F(ReportTest, CountsReconnectsAndFlagsBySecond) {
+  add_message({.index = 0}, 100 * kMs, 1000 * kMs);
+  add_message({.index = 1}, 200 * kMs, 1000 * kMs);
+  records.receives.back().unflagged_count = 0;
+  records.receives.back().redelivered_count = 1;
+  records.reconnects = {{1, {1, 0, 2}}, {3, {0, 0, 0, 0, 5}}, {1, {3}}};
+  const Json summary = write_summary();
+  EXPECT_EQ(summary["reconnects_by_cause"], Json::parse(R"({"silence": 4, "store": 0,
+      "slow_member": 2, "fenced": 0, "drain": 5, "closed": 0, "other": 0})"));
+  EXPECT_EQ(summary["by_second"][1]["reconnects"]["silence"], 4);
+  EXPECT_EQ(summary["by_second"][1]["reconnects"]["drain"], 0);
+  EXPECT_EQ(summary["by_second"][3]["reconnects"]["drain"], 5);
+  EXPECT_EQ(summary["by_second"][1]["flagged"], 1);
+  EXPECT_EQ(summary["flagged_percent"], 50);
+}
+
 TEST_F(ReportTest, WritesCsvInScenarioTime) {
   metadata.time_dilation = 2;
   add_message({}, 100 * kMs);
