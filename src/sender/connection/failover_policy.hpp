@@ -13,6 +13,8 @@ namespace pullwire {
 
 /// Silence after which a connection that has a standby leaves its receiver.
 inline constexpr Duration kFailoverSilence = 500ms;
+/// Neither pauses nor waits delay the first failover by more than this.
+inline constexpr Duration kMaxSuspicionTime = 3s;
 
 /// What a sender knows of one of a connection's receivers.
 struct ReceiverState {
