@@ -30,7 +30,8 @@ struct DelayReport {
   Duration idle_time{};
   /// See PauseTracker::get_recurring_pause.
   Duration recurring_pause{};
-  /// The link estimate, in bytes per second.
+  /// The link's capacity, in bytes per second. It is not the present estimate: senders size their
+  /// width by it, and would all open more sessions just when the receiver is overloaded.
   std::uint64_t link_rate = 0;
 };
 

@@ -129,6 +129,17 @@ TEST_F(LaneTest, WidthFollowsTheLoad) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(LaneTest, OverloadOfTheMembersDoesNotWiden) {
+  config_.scenario.aggregators.link_bits_per_second = 8000e6;
+  lab::Event& event = add_event(lab::EventKind::set_link, 14s, 3s);
+  event.aggregators = {0, 1};
+  event.bits_per_second = 2e6;
+  start_with_members({0, 1});
+  run_load(9s, 8000);
+  EXPECT_EQ(get_lanes().get_width(), 1U);
+  expect_all_delivered_once(5s);
+}
+
 TEST_F(LaneTest, LanesOfADeadMemberMoveToTheStandbyAndReturn) {
   start_with_members({1, 2, 3, 4});
   const std::uint32_t owner = list_owners().front();

@@ -452,7 +452,7 @@ void ReceiverSession::fill_window(Instant now) {
   window_.echoed_timestamp = echo_.timestamp + (now - echo_.arrival_time);
   window_.output_delay = context_.socket_wait + context_.budget_state.reply_interval;
   window_.delays = context_.delay_reporter.make_report(
-      now, context_.budget_state.link_rate, context_.store_availability.get_check_time());
+      now, context_.budget_state.link_capacity, context_.store_availability.get_check_time());
   window_.store = context_.store_availability.make_report(now);
   if (credit_.has_new_offer()) {
     // The budget must know the offer before a burst, also that of an idle sender.
