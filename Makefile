@@ -21,6 +21,14 @@ TIDY_SOURCES = $(CPP_SOURCES)
 CGO_SOURCES = bindings/go/%
 SHELL_FILES = .ci/run $(call list_files,'*.sh')
 
+TEST_REPORT = $(CURDIR)/build/$(PRESET)/test-report.xml
+# Runs CTest with the options $(1), and prints the end of each failed test's output last.
+run_tests = rm -f $(TEST_REPORT); \
+  ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error $(1) \
+    --output-junit $(TEST_REPORT) --test-output-truncation head || \
+  { status=$$?; [ ! -e $(TEST_REPORT) ] || scripts/print_test_failures.py $(TEST_REPORT); \
+    exit $$status; }
+
 .PHONY: build test test-fast demo fuzz lint lint-changed format package package-arm64 clean configure
 .NOTPARALLEL:
 
@@ -28,11 +36,11 @@ build: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS)
 
 test: install-test-packages build
-	ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error
+	$(call run_tests)
 
 test-fast: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target fast_tests
-	ctest --preset $(PRESET) --parallel $(JOBS) --no-tests=error --label-regex fast
+	$(call run_tests,--label-regex fast)
 
 demo: configure
 	cmake --build --preset $(PRESET) --parallel $(JOBS) --target pullwire-lab
