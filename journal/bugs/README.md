@@ -453,6 +453,9 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The simulator's oracle took a clone's outcome for the original's](oracle-counts-outcome-of-clone.md) | `RegressionSeedTest` |
 | [The test of a stalled transmit queue failed on busy CPUs](stalled-queue-test-depends-on-cpu.md) | See the page |
 | [Tests of the stores failed now and then](store-tests-fail-intermittently.md) |  |
+| [A test's load balancer sent a new session to the old receiver](test-balancer-misroutes-new-session.md) | See the page |
+| [A test's own SQLite connection had no busy timeout](test-connection-has-no-busy-timeout.md) | See the page |
+| [A test caught an exception class that does not exist](test-catches-missing-exception-class.md) | See the page |
 
 ## The command
 

@@ -71,13 +71,16 @@ class LibraryTest(EndpointCase):
         self.assertEqual((event.peer_name, event.receiver_name), ("gw2", "agg"))
 
         open_member(address)
-        [event] = wait_until(
+        # Each attach that the member refuses is an event, so one poll can return several.
+        events = wait_until(
             lambda: [
                 e for e in sender.poll_events() if e.error and e.error.code == "store_mismatch"
             ]
         )
-        self.assertIs(event.kind, pullwire.EventKind.CONNECT_FAILED)
-        self.assertEqual(event.receiver_name, "gw2")
+        self.assertEqual(
+            {(e.kind, e.receiver_name) for e in events},
+            {(pullwire.EventKind.CONNECT_FAILED, "gw2")},
+        )
         view = sender.get_statistics().connections[1]
         self.assertEqual((view.connected, view.receiver_name), (False, "agg"))
 

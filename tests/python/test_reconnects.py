@@ -13,6 +13,8 @@ from endpoint_case import EndpointCase
 from pullwire import EventKind
 from test_receipt_store import DictionaryStore
 
+SESSION_ID_BYTES = slice(1, 7)
+
 
 def consume_messages(receiver: pullwire.Receiver) -> list[int]:
     messages = receiver.receive_batch(0.01)
@@ -104,7 +106,8 @@ class ReconnectTest(EndpointCase):
         balancer.bind((self.host, 7501))
         sender = self.open_sender(udp_only=True)
         connection = sender.connect("agg", [f"{self.host}:7501"])
-        handshake_port = session_port = 7500
+        handshake_port = 7500
+        session_ports: dict[bytes, int] = {}
         sender_address = None
         events: list[pullwire.Event] = []
 
@@ -116,7 +119,10 @@ class ReconnectTest(EndpointCase):
                     balancer.sendto(datagram, sender_address)
                     continue
                 sender_address = source
-                port = handshake_port if datagram[0] & 0x80 else session_port
+                port = handshake_port
+                if not datagram[0] & 0x80:
+                    # A session's packets go to the receiver that had the handshakes at its start.
+                    port = session_ports.setdefault(datagram[SESSION_ID_BYTES], handshake_port)
                 balancer.sendto(datagram, (self.host, port))
             events.extend(sender.poll_events())
 
@@ -124,12 +130,11 @@ class ReconnectTest(EndpointCase):
             forward_datagrams()
             return [event for event in events if event.kind is kind]
 
-        wait_until(lambda: find_events(EventKind.CONNECTED))
+        wait_until(lambda: find_events(EventKind.CONNECTED) and session_ports)
         handshake_port = 7502
         with mock.patch.object(stores[0], "begin_transaction", side_effect=OSError("injected")):
             [event] = wait_until(lambda: find_events(EventKind.DISCONNECTED))
             self.assertIn("cannot reach its receipt store", str(event.error))
-            session_port = 7502
             connection.send(b"x", tag=1)
             tags = wait_until(lambda: forward_datagrams() or consume_messages(second))
         self.assertEqual(tags, [1])

@@ -39,7 +39,8 @@ class TagOrderTest(EndpointCase, unittest.IsolatedAsyncioTestCase):
         def is_blocked():
             try:
                 return connection.try_send(PAYLOAD + b"x", tag=tag + 1) is None
-            except pullwire.MessageTooLarge:
+            except pullwire.Error as error:
+                self.assertEqual(error.code, "message_too_large")
                 return False
 
         wait_until(is_blocked)

@@ -14,12 +14,6 @@ constexpr std::uint64_t kBadTag = 1000;
 template <typename Backend>
 class ConsumerRefusal : public ConsumerTest<Backend> {
  protected:
-  ConsumerRefusal() {
-    if constexpr (std::is_same_v<Backend, SqliteBackend>) {
-      sqlite3_busy_timeout(this->backend_.get_handle(), 60000);
-    }
-  }
-
   void execute_sql(const std::string& text) {
     ASSERT_TRUE(this->backend_.execute_sql(text.c_str())) << text;
   }

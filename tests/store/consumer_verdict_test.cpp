@@ -185,7 +185,6 @@ TEST_F(SqliteVerdict, AMalformedValueCountsTowardTheDeliveryLimitAndADroppedTabl
                  }});
   send_message(connection_, 1);
   EXPECT_THAT(collect_tags(1, Outcome::rejected), ElementsAre(1));
-  sqlite3_busy_timeout(backend_.get_handle(), 60000);
   ASSERT_TRUE(backend_.execute_sql("ALTER TABLE ledger RENAME TO hidden"));
   send_message(connection_, 2);
   wait_until([&] { return failed_tag_ == 2; });

@@ -49,6 +49,8 @@ class SqliteBackend {
     sqlite3* handle = nullptr;
     sqlite3_open(get_path().c_str(), &handle);
     database_.reset(handle);
+    // A store or a consumer takes the file's locks in the background, also between messages.
+    sqlite3_busy_timeout(handle, /*ms=*/60000);
   }
 
   sqlite3* get_handle() const { return database_.get(); }
