@@ -14,13 +14,18 @@ using Clock = std::chrono::steady_clock;
 
 /// A longer interval saves writes of stream rows, and makes each recall read more entries.
 constexpr Duration kFoldInterval = 2s;
-/// For this long after a failed append, each append runs before `apply`, so that steady recalls do
-/// not waste its work.
-constexpr Duration kEagerAppendTime = 1s;
+/// A fold starts early at this size of its entries, which replies can reach in much less time.
+constexpr std::size_t kMaxFoldSize = 2_MiB;
 /// How long a worker waits, before a transaction, for the writes that its previous one has blocked.
 constexpr Duration kMaxWritePause = 2s;
 /// Each recall ends a checkout, so so many failures in a row have another cause.
 constexpr int kMaxAppendAttemptCount = 32;
+/// Further attempts lock all connections of the batch, so that their writes cannot starve it.
+constexpr int kMaxPartialCheckoutCount = 2;
+
+bool are_all_granted(std::span<const ClaimResult> claims) {
+  return std::ranges::count(claims, ClaimResult::granted) == std::ssize(claims);
+}
 
 class RowClaimWriter final : public ClaimWriter {
  public:
@@ -46,25 +51,15 @@ class LogClaimWriter final : public ClaimWriter {
       return status.error();
     }
     locks_.wait_for_writes(writer_->get_connection_keys(), kMaxWritePause);
-    for (int attempt_count = 1;; ++attempt_count) {
-      Result<std::vector<ClaimResult>> claims = std::vector(receipts.size(), ClaimResult::granted);
-      if (!writer_->grant_claims(receipts)) {
-        is_eager_ = true;
-        rows.begin_checkout();
-        claims = writer_->check_out(rows, receipts);
-      }
-      if (!claims || std::ranges::count(*claims, ClaimResult::granted) != std::ssize(receipts)) {
-        return claims;
-      }
-      const Status appended = append_claims(rows, receipts);
-      if (appended) {
-        return claims;
-      }
-      handle_failed_claims();
-      if (attempt_count == kMaxAppendAttemptCount || !rows.roll_back_apply()) {
-        return Error{ErrorCode::storage, appended.error().message};
-      }
+    auto claims = append_granted_claims(rows, receipts);
+    if (claims && are_all_granted(*claims) && !is_eager_) {
+      rows.set_claim_renewer([this, &rows, receipts]() -> Result<bool> {
+        handle_failed_claims();
+        const auto renewed = append_granted_claims(rows, receipts);
+        return renewed ? Result(are_all_granted(*renewed)) : renewed.error();
+      });
     }
+    return claims;
   }
 
   Status store_replies(WorkerTransaction& rows, std::span<const Receipt> receipts) override {
@@ -73,7 +68,7 @@ class LogClaimWriter final : public ClaimWriter {
 
   void handle_commit() override {
     writer_->handle_commit();
-    is_eager_ = Clock::now() < eager_end_time_;
+    is_eager_ = false;
     maintain_claims();
   }
 
@@ -81,7 +76,6 @@ class LogClaimWriter final : public ClaimWriter {
     if (writer_) {
       writer_->handle_failed_append();
     }
-    eager_end_time_ = Clock::now() + kEagerAppendTime;
   }
 
   void handle_closed_connection() override {
@@ -92,7 +86,8 @@ class LogClaimWriter final : public ClaimWriter {
   }
 
   void maintain_claims() override {
-    if (const Clock::time_point now = Clock::now(); writer_ && now >= fold_time_) {
+    if (const Clock::time_point now = Clock::now();
+        writer_ && (now >= fold_time_ || writer_->get_unfolded_size() >= kMaxFoldSize)) {
       folder_.request_fold(writer_->prepare_fold());
       fold_time_ = now + kFoldInterval;
     }
@@ -125,6 +120,48 @@ class LogClaimWriter final : public ClaimWriter {
     return status;
   }
 
+  /// Unless it `locks_all_connections`, it first tries a checkout of only the streams that the
+  /// writer lacks, which waits for no fold and no write of the other connections.
+  Result<std::vector<ClaimResult>> decide_claims(WorkerTransaction& rows,
+                                                 std::span<const Receipt> receipts,
+                                                 bool locks_all_connections) {
+    if (writer_->grant_claims(receipts)) {
+      return std::vector(receipts.size(), ClaimResult::granted);
+    }
+    is_eager_ = true;
+    const std::vector<Receipt> missing = writer_->list_missing_claims(receipts);
+    if (!locks_all_connections && missing.size() != receipts.size()) {
+      rows.begin_checkout();
+      if (auto claims = writer_->check_out(rows, missing); !claims) {
+        return claims;
+      }
+      if (writer_->grant_claims(receipts)) {
+        return std::vector(receipts.size(), ClaimResult::granted);
+      }
+    }
+    rows.begin_checkout();
+    return writer_->check_out(rows, receipts);
+  }
+
+  /// Decides the claims, and appends them if all are granted.
+  Result<std::vector<ClaimResult>> append_granted_claims(WorkerTransaction& rows,
+                                                         std::span<const Receipt> receipts) {
+    for (int attempt_count = 1;; ++attempt_count) {
+      auto claims = decide_claims(rows, receipts, attempt_count > kMaxPartialCheckoutCount);
+      if (!claims || !are_all_granted(*claims)) {
+        return claims;
+      }
+      const Status appended = append_claims(rows, receipts);
+      if (appended) {
+        return claims;
+      }
+      handle_failed_claims();
+      if (attempt_count == kMaxAppendAttemptCount || !rows.roll_back_apply()) {
+        return Error{ErrorCode::storage, appended.error().message};
+      }
+    }
+  }
+
   Status append_claims(WorkerTransaction& rows, std::span<const Receipt> receipts) {
     rows.begin_apply();
     Status status = writer_->append_claims(rows, receipts);
@@ -142,7 +179,6 @@ class LogClaimWriter final : public ClaimWriter {
   Clock::time_point fold_time_;
   /// Whether the append runs before `apply`. It does from each checkout to the next commit.
   bool is_eager_ = false;
-  Clock::time_point eager_end_time_;
 };
 
 }  // namespace

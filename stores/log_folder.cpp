@@ -21,14 +21,14 @@ Status LogFolder::set_current_log(const LogId& log_id) {
     return Error{ErrorCode::storage, std::string("cannot start a thread: ") + error.what()};
   }
   const std::scoped_lock lock(mutex_);
-  current_log_ = log_id;
-  last_index_ = 0;
+  current_log_ = std::make_shared<Log>(log_id);
   return {};
 }
 
 void LogFolder::request_fold(std::uint64_t last_index) {
   const std::scoped_lock lock(mutex_);
-  if (std::exchange(last_index_, last_index) != last_index) {
+  if (std::exchange(current_log_->last_index, last_index) != last_index) {
+    current_log_->step_indexes.push_back(last_index);
     has_request_ = true;
     changed_.notify_one();
   }
@@ -36,7 +36,7 @@ void LogFolder::request_fold(std::uint64_t last_index) {
 
 void LogFolder::retire_current_log() {
   const std::scoped_lock lock(mutex_);
-  former_logs_.push_back(std::exchange(current_log_, std::nullopt).value());
+  former_logs_.push_back(std::exchange(current_log_, nullptr));
   has_request_ = true;
   changed_.notify_one();
 }
@@ -50,18 +50,35 @@ void LogFolder::finish_retirements(const std::function<bool()>& is_past_deadline
   }
 }
 
+Status LogFolder::fold_steps(Log& log, std::unique_lock<std::mutex>& lock,
+                             const std::stop_token& stop_token) {
+  for (auto count = log.step_indexes.size(); count != 0 && !stop_token.stop_requested(); --count) {
+    const std::uint64_t last_index = log.step_indexes.front();
+    lock.unlock();
+    Status status = fold_log(store_, log.id, last_index);
+    lock.lock();
+    if (!status) {
+      return status;
+    }
+    log.step_indexes.pop_front();
+  }
+  return {};
+}
+
 bool LogFolder::retire_former_logs(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   while (!former_logs_.empty() && !stop_token.stop_requested()) {
-    const LogId log_id = former_logs_.back();
+    const std::shared_ptr<Log> log = former_logs_.back();
+    // Only the retirement ends the transactions that block it, so it also follows a failed step.
+    std::ignore = fold_steps(*log, lock, stop_token);
     lock.unlock();
     // A damaged log stays, and must not keep this thread busy.
-    if (const Status status = retire_log(store_, log_id);
+    if (const Status status = retire_log(store_, log->id);
         !status && status.error().code != ErrorCode::corrupt_storage) {
       return false;
     }
     lock.lock();
-    std::erase(former_logs_, log_id);
+    std::erase(former_logs_, log);
   }
   return former_logs_.empty();
 }
@@ -78,8 +95,7 @@ void LogFolder::run_thread(const std::stop_token& stop_token) {
       return;
     }
     has_request_ = false;
-    const std::optional<LogId> log_id = current_log_;
-    const std::uint64_t last_index = last_index_;
+    const std::shared_ptr<Log> log = current_log_;
     const bool is_last_attempt = is_finishing_;
     lock.unlock();
     has_former_log = !retire_former_logs(stop_token);
@@ -89,8 +105,14 @@ void LogFolder::run_thread(const std::stop_token& stop_token) {
       changed_.notify_one();
       return;
     }
-    if (log_id && !stop_token.stop_requested()) {
-      std::ignore = fold_log(store_, *log_id, last_index);
+    if (log) {
+      lock.lock();
+      // A fold without new entries shows that the log's writer is running.
+      if (log->step_indexes.empty()) {
+        log->step_indexes.push_back(log->last_index);
+      }
+      std::ignore = fold_steps(*log, lock, stop_token);
+      lock.unlock();
     }
     if (const Clock::time_point now = Clock::now();
         now >= collection_time && !stop_token.stop_requested()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -18,7 +19,7 @@ class LogFolder {
 
   /// Requires that there is no current log. The first call starts the thread.
   Status set_current_log(const LogId& log_id);
-  /// `last_index` is as in `fold_log`.
+  /// `last_index` is as in `fold_log`. Each call ends one step, which has its own transaction.
   void request_fold(std::uint64_t last_index);
   /// Requires that there is a current log.
   void retire_current_log();
@@ -31,16 +32,26 @@ class LogFolder {
  private:
   using Clock = std::chrono::steady_clock;
 
+  struct Log {
+    LogId id;
+    /// The `last_index` of each step that is not folded yet.
+    std::deque<std::uint64_t> step_indexes;
+    /// That of the latest request.
+    std::uint64_t last_index = 0;
+  };
+
+  /// Folds the steps that `log` has at the call, until one fails. `lock` is released meanwhile.
+  Status fold_steps(Log& log, std::unique_lock<std::mutex>& lock,
+                    const std::stop_token& stop_token);
   void run_thread(const std::stop_token& stop_token);
   /// Returns whether none is left.
   bool retire_former_logs(const std::stop_token& stop_token);
 
   ReceiptStore& store_;
-  /// Guards the six members below.
+  /// Guards the five members below, and their logs.
   std::mutex mutex_;
-  std::optional<LogId> current_log_;
-  std::uint64_t last_index_ = 0;
-  std::vector<LogId> former_logs_;
+  std::shared_ptr<Log> current_log_;
+  std::vector<std::shared_ptr<Log>> former_logs_;
   bool has_request_ = false;
   bool is_finishing_ = false;
   bool has_finished_ = false;

@@ -35,6 +35,7 @@ class ServerConnection : public sql::Connection {
   bool has_ambiguous_error() const final { return has_ambiguous_error_; }
   bool take_disk_failure() final { return std::exchange(has_disk_failed_, false); }
   bool take_lock_timeout() final { return std::exchange(has_lock_timeout_, false); }
+  bool has_serialization_failure() const final { return error_state_ == "40001"; }
   Status check_deferred_constraints() final;
   sql::SequenceFault find_sequence_fault(const MessageId& id) final;
 

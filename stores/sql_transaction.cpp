@@ -229,12 +229,15 @@ Result<std::vector<LegacyReceipt>> RowTransaction::take_legacy_receipts(
 }
 
 Result<std::vector<Row>> RowTransaction::run_statements() {
-  if (statements_.empty()) {
+  return send_statements(std::exchange(statements_, {}));
+}
+
+Result<std::vector<Row>> RowTransaction::send_statements(std::span<const Statement> statements) {
+  if (statements.empty()) {
     return std::vector<Row>();
   }
-  auto rows =
-      connection_.run_statements(std::exchange(statements_, {}),
-                                 [this](Duration wait_time) { return handle_wait(wait_time); });
+  auto rows = connection_.run_statements(
+      statements, [this](Duration wait_time) { return handle_wait(wait_time); });
   has_started_ = true;
   has_failed_ = has_failed_ || !rows;
   return rows;

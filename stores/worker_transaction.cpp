@@ -41,6 +41,7 @@ void WorkerTransaction::end_apply(bool has_replies) {
     statements.erase(statements.begin() + 1,
                      statements.begin() + static_cast<std::ptrdiff_t>(guard_size));
     statements.front().text = "BEGIN";
+    has_dropped_guard_ = true;
   } else {
     queue_statement({.text = get_dialect().end_apply, .is_instant = true});
   }
@@ -69,7 +70,35 @@ Result<std::vector<Row>> WorkerTransaction::run_statements() {
       statements.back().text != get_dialect().end_write_verification) {
     publish_keys(connection_keys_);
   }
+  const ClaimRenewer renew = std::exchange(renew_claims_, {});
+  std::vector<Statement> sent = std::exchange(get_queued_statements(), {});
+  auto rows = send_statements(sent);
+  if (rows || !renew || has_claims_ || !connection_.has_serialization_failure() ||
+      !renew_claims(renew)) {
+    return rows;
+  }
+  if (has_dropped_guard_) {
+    queue_statement({.text = get_dialect().end_apply, .is_instant = true});
+  }
+  std::move(std::ranges::find(sent, &has_claims_, &Statement::success_flag) + 1, sent.end(),
+            std::back_inserter(get_queued_statements()));
   return LogTransaction::run_statements();
+}
+
+bool WorkerTransaction::renew_claims(const ClaimRenewer& renew) {
+  if (!roll_back_apply()) {
+    // The worker's own rollback then fails too, and it closes the connection.
+    is_open_ = has_sent_claims_ = true;
+    return false;
+  }
+  const Result<bool> is_renewed = renew();
+  if (is_renewed && *is_renewed) {
+    std::ignore = connection_.take_statement_error();
+    return true;
+  }
+  renewal_status_ = is_renewed ? Status() : is_renewed.error();
+  has_sent_claims_ = true;
+  return false;
 }
 
 Status WorkerTransaction::handle_wait(Duration wait_time) {

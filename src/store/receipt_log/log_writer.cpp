@@ -73,6 +73,14 @@ bool LogWriter::grant_claims(std::span<const Receipt> receipts) {
          std::ranges::count(decide_claims(receipts), ClaimResult::granted) == std::ssize(receipts);
 }
 
+std::vector<Receipt> LogWriter::list_missing_claims(std::span<const Receipt> receipts) const {
+  std::vector<Receipt> missing;
+  std::ranges::copy_if(receipts, std::back_inserter(missing), [this](const Receipt& receipt) {
+    return decide_claim(receipt) == ClaimResult::fenced;
+  });
+  return missing;
+}
+
 Result<std::uint64_t> LogWriter::read_recalls(LogTable& table) {
   const Status status = table.append_at_end(id_, encoder_.encode_claims({}));
   const auto read =
@@ -204,6 +212,7 @@ Result<std::vector<ClaimResult>> LogWriter::check_out(ReceiptTransaction& transa
 }
 
 Status LogWriter::append_entry(ReceiptTransaction& transaction, std::string bytes) {
+  unfolded_size_ += bytes.size();
   return transaction.get_log_table()->append_entry(
       id_, {last_index_ + ++open_entry_count_, std::move(bytes)}, incarnation_.value());
 }
@@ -241,6 +250,7 @@ void LogWriter::handle_commit() {
 
 std::uint64_t LogWriter::prepare_fold() {
   encoder_.reset_handles();
+  unfolded_size_ = 0;
   return last_index_;
 }
 

@@ -26,6 +26,8 @@ class PULLWIRE_API LogWriter {
 
   /// Returns whether its memory grants all of `receipts`. Otherwise, call `check_out`.
   bool grant_claims(std::span<const Receipt> receipts);
+  /// Returns those of `receipts` whose streams it lacks, or has with another ownership.
+  std::vector<Receipt> list_missing_claims(std::span<const Receipt> receipts) const;
   /// Reads the recalls, checks out the streams that it lacks, commits `transaction`, and then
   /// decides the claims.
   Result<std::vector<ClaimResult>> check_out(ReceiptTransaction& transaction,
@@ -42,6 +44,8 @@ class PULLWIRE_API LogWriter {
 
   /// Returns the `last_index` for `fold_log`. Call it between two transactions.
   std::uint64_t prepare_fold();
+  /// Returns the size of the entries that it has appended since `prepare_fold`.
+  std::size_t get_unfolded_size() const { return unfolded_size_; }
   /// Returns the sorted row keys of the connections whose lock waits for `append_claims`.
   const std::vector<std::string>& get_connection_keys() const { return connection_keys_; }
 
@@ -70,6 +74,7 @@ class PULLWIRE_API LogWriter {
   std::optional<std::uint64_t> incarnation_;
   /// Of its latest committed entry.
   std::uint64_t last_index_ = 0;
+  std::size_t unfolded_size_ = 0;
   bool needs_checkout_ = false;
   std::unordered_map<StreamId, Stream, IdHash> streams_;
   std::vector<std::string> connection_keys_;
