@@ -252,6 +252,11 @@ void ObservedSender::handle_event(const Event& event) {
   }
   environment_.trace("S{} {}", get_index(), describe_event(event));
   ++event_counts_[event.kind];
+  if (event.kind == EventKind::disconnected &&
+      (event.error->code == ErrorCode::store_unavailable ||
+       event.error->message.starts_with("no path answered"))) {
+    ++failover_count_;
+  }
   if (event.kind == EventKind::receipts_lost) {
     lost_ranges_ = event.ranges;
   }

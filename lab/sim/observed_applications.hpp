@@ -36,6 +36,8 @@ class ObservedSender final : public SenderApplication {
   SenderHost& get_host() { return host_; }
   std::uint32_t get_event_count(EventKind kind) { return event_counts_[kind]; }
 
+  /// Counts the attachments that have ended for silence or for a failing store.
+  std::uint64_t get_failover_count() const { return failover_count_; }
   /// Returns the ranges of the latest `receipts_lost`.
   const std::vector<StreamRange>& get_lost_ranges() const { return lost_ranges_; }
 
@@ -86,6 +88,7 @@ class ObservedSender final : public SenderApplication {
   Duration report_delay_{};
   std::size_t resubmission_count_ = 0;
   Duration outcome_time_{};
+  std::uint64_t failover_count_ = 0;
   std::string last_handshake_error_;
   std::vector<StreamRange> lost_ranges_;
   EventCounts event_counts_;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "receiver/ownership/ownership_retention.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -18,12 +20,17 @@ void StoreAvailability::record_success(Instant now, Instant start_time) {
   if (is_failing_ || !begin_time_ || now - start_time > stall_time) {
     begin_time_ = now;
   }
-  is_failing_ = false;
+  is_failing_ = has_error_ = false;
   success_time_ = start_time;
   smoothed_check_time_ += (std::min(now - start_time, stall_time) - smoothed_check_time_) / 2;
 }
 
 void StoreAvailability::record_failure(Instant start_time) {
+  has_error_ = true;
+  begin_outage(start_time);
+}
+
+void StoreAvailability::begin_outage(Instant start_time) {
   if (!is_failing_) {
     is_failing_ = true;
     begin_time_ = start_time;
@@ -31,8 +38,17 @@ void StoreAvailability::record_failure(Instant start_time) {
 }
 
 void StoreAvailability::record_wait(Instant now, Duration wait_time) {
-  if (wait_time > get_stall_time()) {
-    record_failure(now - wait_time);
+  const Duration stall_time = get_stall_time();
+  if (wait_time <= stall_time) {
+    return;
+  }
+  // After kContestTimeout without a check, every message is flagged although it commits.
+  if (wait_time > kContestTimeout) {
+    begin_outage(now - wait_time);
+  } else if (commit_time_ < now - stall_time) {
+    begin_outage(std::max(now - wait_time, commit_time_));
+  } else if (is_failing_ && !has_error_) {
+    clear_state();
   }
 }
 

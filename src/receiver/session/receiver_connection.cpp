@@ -328,6 +328,7 @@ void ReceiverConnection::report_outcome(Instant now, OutcomeRun run) {
   }
   outcome_timer_.record_outcome(now, run.sequences.end);
   context_.delay_reporter.record_outcome(now);
+  context_.store_availability.record_commit(now);
   append_outcome(std::move(run));
   session_.schedule_control(now);
 }

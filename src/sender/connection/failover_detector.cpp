@@ -21,12 +21,10 @@ bool FailoverDetector::watch_best_path(const SenderSession& session) {
   return false;
 }
 
-Instant FailoverDetector::update_state(Instant now, const ReceiverEndpoint& endpoint,
-                                       const ReceiverEndpoint* alternative,
-                                       PauseTracker& reply_delays) {
+Instant FailoverDetector::update_state(Instant now, ReceiverEndpoint& endpoint,
+                                       const ReceiverEndpoint* alternative) {
   SenderSession& session = *endpoint.get_session();
   if (phase_ != Phase::trusted && endpoint.get_receive_time() > start_time_) {
-    reply_delays.add_pause(now, endpoint.get_receive_time() - start_time_ - round_trip_time_);
     phase_ = Phase::trusted;
     path_index_ = kMaxPathCount;
   }
@@ -39,6 +37,7 @@ Instant FailoverDetector::update_state(Instant now, const ReceiverEndpoint& endp
         return start_time_ + kMinSuspicionInterval;
       }
       session.probe_paths();
+      endpoint.expect_answer(now + round_trip_time_);
       phase_ = Phase::first_poll;
       start_time_ = now;
       phase_time_ = now + round_trip_time_ + session.get_ack_delay();

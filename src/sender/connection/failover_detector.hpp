@@ -12,9 +12,9 @@ namespace pullwire {
 class FailoverDetector {
  public:
   /// Both have a session; `alternative` is null if none answers. Returns when it should next be
-  /// called. Adds the lateness of an answer that ends a suspicion to `reply_delays`.
-  Instant update_state(Instant now, const ReceiverEndpoint& endpoint,
-                       const ReceiverEndpoint* alternative, PauseTracker& reply_delays);
+  /// called.
+  Instant update_state(Instant now, ReceiverEndpoint& endpoint,
+                       const ReceiverEndpoint* alternative);
   bool is_trusted() const { return phase_ == Phase::trusted; }
   bool has_failed() const { return phase_ == Phase::failed; }
   /// Returns when the current suspicion began.

@@ -57,6 +57,11 @@ ReceiverState ReceiverEndpoint::get_state(Instant now) const {
   return state;
 }
 
+Duration ReceiverEndpoint::get_recurring_pause(Instant now) const {
+  return std::max(session_ ? session_->get_delays().recurring_pause : Duration(),
+                  context_.reply_delays.get_recurring_pause(now));
+}
+
 std::vector<Route> ReceiverEndpoint::list_routes(std::size_t max_count) const {
   std::vector<Address> addresses = addresses_;
   std::ranges::stable_partition(
@@ -169,6 +174,7 @@ void ReceiverEndpoint::end_session(Instant now, const Error& error) {
   }
   session_.reset();
   receive_time_ = Instant::min();
+  answer_due_time_ = kNever;
   store_monitor_ = {};
   for (Attachment* attachment : std::vector(attachments_)) {
     if (attachment->id || attachment->needs_handshake) {
@@ -230,6 +236,9 @@ bool ReceiverEndpoint::handle_datagram(Instant now, const Datagram& datagram) {
   }
   if (packet != nullptr) {
     receive_time_ = now;
+    if (answer_due_time_ != kNever) {
+      context_.reply_delays.add_pause(now, now - std::exchange(answer_due_time_, kNever));
+    }
     reset_detector_.handle_valid_packet();
     handshake_limiter_.set_uses_backups(session_->get_paths().uses_backups());
     black_hole_detector_.handle_valid_packet(now, *session_);
@@ -436,11 +445,16 @@ Instant ReceiverEndpoint::check_session(Instant now) {
   const Instant silence_start = session_->get_silence_start();
   has_change_ |= std::exchange(is_silent_, silence_start != kNever) != (silence_start != kNever);
   // A handshake finds a receiver that has restarted, which frames of a silent session cannot.
-  const bool prefers_handshake = !has_attached_connection() || reset_detector_.has_other_receiver();
+  // A receiver that only pauses would pay for that handshake when it resumes.
+  const auto get_max_silence = [&] {
+    return reset_detector_.has_other_receiver() ? kFailoverSilence
+           : has_attached_connection()
+               ? kDisconnectSilence
+               : std::max(kFailoverSilence,
+                          FailoverPolicy::get_suspicion_time(get_recurring_pause(now)));
+  };
   const Instant silence_deadline =
-      silence_start == kNever
-          ? kNever
-          : silence_start + (prefers_handshake ? kFailoverSilence : kDisconnectSilence);
+      silence_start == kNever ? kNever : silence_start + get_max_silence();
   const Instant unused_deadline =
       attachments_.empty() ? detach_time_ + kUnusedSessionTimeout : kNever;
   if (reset_detector_.is_session_reset(*session_)) {
@@ -544,6 +558,10 @@ void ReceiverEndpoint::close(Instant now, TransmitQueue& output) {
     end_attachment(now, *attachments_.back(), error);
   }
   output.move_datagrams(close_packets_);
+}
+
+Duration estimate_move_cost(const ReceiverEndpoint& target) {
+  return std::min(target.get_session()->get_delays().lasting_wait, kMaxSuspicionTime);
 }
 
 std::optional<std::size_t> select_failover_target(std::span<ReceiverEndpoint* const> endpoints,

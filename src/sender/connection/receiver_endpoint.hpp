@@ -35,6 +35,11 @@ class ReceiverEndpoint {
   /// Returns when the session's latest protected packet arrived; Instant::min() before the first.
   Instant get_receive_time() const { return receive_time_; }
   ReceiverState get_state(Instant now) const;
+  /// Returns the larger of the recurring pauses that the receiver and the sender have measured.
+  Duration get_recurring_pause(Instant now) const;
+  /// Requires a session. The next packet counts as a pause for as long as it is later than
+  /// `due_time`, even if all connections have left by then.
+  void expect_answer(Instant due_time) { answer_due_time_ = std::min(answer_due_time_, due_time); }
   /// Until `end_time`, only the connections whose primary is `primary` may leave a slow receiver
   /// for this one.
   void reserve_moves(const ReceiverEndpoint& primary, Instant end_time) {
@@ -132,6 +137,8 @@ class ReceiverEndpoint {
   SessionParameters parameters_;
   Instant expiry_time_;
   Instant receive_time_ = Instant::min();
+  /// See `expect_answer`.
+  Instant answer_due_time_ = kNever;
   Instant detach_time_;
   /// See `reserve_moves`.
   Instant reservation_end_time_ = Instant::min();
@@ -144,6 +151,10 @@ class ReceiverEndpoint {
   /// Close frames that wait for the next `poll_transmit`.
   TransmitQueue close_packets_;
 };
+
+/// Returns how long messages wait at `target`, which has a session, up to kMaxSuspicionTime. A move
+/// there gains nothing from a shorter outage, and adds to an overload.
+Duration estimate_move_cost(const ReceiverEndpoint& target);
 
 /// Returns the index of the answering receiver that should replace the one at `own_index`: the
 /// first with a working store, no lasting wait and another connection of this sender; otherwise the

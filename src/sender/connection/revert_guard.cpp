@@ -18,7 +18,10 @@ Instant RevertGuard::update_state(Instant now, std::span<SenderConnection* const
   }
   Instant verified_time = kNever;
   for (const SenderConnection* connection : connections) {
-    verified_time = std::min(verified_time, connection->get_verified_time());
+    // A detach does not undo a verification, so the moves of connections need no common gap.
+    Instant& time = verified_times_.try_emplace(connection, Instant::min()).first->second;
+    time = std::max(time, connection->get_verified_time());
+    verified_time = std::min(verified_time, time);
   }
   verified_time_ = std::max(verified_time_, verified_time);
 
@@ -57,7 +60,7 @@ Instant RevertGuard::probe_sessions(Instant now, std::span<SenderConnection* con
   bool has_probed = false;
   for (const SenderConnection* connection : connections) {
     // A connection that is not attached is verified by its next reply.
-    if (connection->has_verified_attachment() && connection->get_verified_time() < required_time) {
+    if (connection->has_verified_attachment() && verified_times_.at(connection) < required_time) {
       connection->get_current_endpoint().get_session()->probe_paths();
       has_probed = true;
     }

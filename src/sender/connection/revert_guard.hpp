@@ -2,6 +2,8 @@
 // See journal/group-resubmissions.md.
 #pragma once
 
+#include <map>
+
 #include "sender/connection/sender_connection.hpp"
 
 namespace pullwire {
@@ -30,6 +32,7 @@ class RevertGuard {
   void restart_hold() { hold_deadline_ = kNever; }
   void remove_connection(const SenderConnection& connection) {
     std::erase(flagging_connections_, &connection);
+    verified_times_.erase(&connection);
   }
 
  private:
@@ -40,6 +43,8 @@ class RevertGuard {
   const SenderContext& context_;
   /// Every connection has been verified at or after this time. kNever until the start.
   Instant verified_time_ = kNever;
+  /// The latest time at which each connection has been verified.
+  std::map<const SenderConnection*, Instant> verified_times_;
   /// kNever unless a connection needs a later `verified_time_`.
   Instant hold_deadline_ = kNever;
   Instant next_probe_time_ = Instant::min();

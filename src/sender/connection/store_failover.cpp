@@ -54,8 +54,10 @@ StoreFailover::Decision StoreFailover::compare_stores(Instant now, std::size_t o
   if (other.get_begin_time() == kNever) {
     return {.deadline = poll_reports(now, own_index, index)};
   }
-  const Duration advantage =
-      other.get_recovery_time() > own.get_begin_time() ? kStoreRecoverySpread : kMinAdvantage;
+  const Duration advantage = std::max(
+      {other.get_recovery_time() > own.get_begin_time() ? kStoreRecoverySpread : kMinAdvantage,
+       FailoverPolicy::get_suspicion_time(endpoints_[own_index]->get_recurring_pause(now)),
+       estimate_move_cost(*endpoints_[index])});
   const Instant proof_time = std::max(own.get_begin_time(), other.get_begin_time()) + advantage;
   if (std::min(own.get_end_time(), other.get_end_time()) >= proof_time) {
     return {.target_index = index};
