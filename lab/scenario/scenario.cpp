@@ -77,7 +77,8 @@ Scenario dilate_time(Scenario scenario, double factor) {
                         scenario.stale_age, scenario.load.messages_per_second, scenario.load.notice,
                         aggregators.link_bits_per_second, aggregators.consume_per_second,
                         aggregators.consume_delay, aggregators.consume_jitter,
-                        aggregators.replica_lag);
+                        aggregators.replica_lag, scenario.costs.member_core_count,
+                        scenario.costs.database_core_count, scenario.costs.database_rtt);
   for (GatewaySpec& gateway : scenario.gateways) {
     for (PathSpec& path : gateway.paths) {
       dilate_path(path);

@@ -73,13 +73,21 @@ void Thread::wake_at(Instant time) {
   EventLoop& loop = process_.get_loop();
   deadline_ = std::max(
       {std::min(deadline_, time), last_iteration_ + tick_, busy_end_time_, loop.get_time()});
-  if (deadline_ < (timers_.empty() ? kNever : timers_.back())) {
+  if (!has_processor_job_ && deadline_ < (timers_.empty() ? kNever : timers_.back())) {
     timers_.push_back(deadline_);
     loop.schedule_at(deadline_, [this] { handle_timer(); });
   }
 }
 
-void Thread::spend_cpu_time(Duration duration) {
+void Thread::spend_cpu_time(Duration duration, Processor* processor) {
+  if (processor != nullptr && duration > 0s) {
+    has_processor_job_ = true;
+    processor->run_job(duration, [this] {
+      has_processor_job_ = false;
+      wake_at(deadline_);
+    });
+    return;
+  }
   busy_end_time_ = last_iteration_ + duration;
   wake_at(deadline_);
 }
@@ -87,7 +95,7 @@ void Thread::spend_cpu_time(Duration duration) {
 void Thread::handle_timer() {
   timers_.pop_back();
   const Instant now = process_.get_loop().get_time();
-  if (now < deadline_) {
+  if (now < deadline_ || has_processor_job_) {
     wake_at(deadline_);
     return;
   }

@@ -7,6 +7,7 @@
 
 #include "lab/sim/event_loop.hpp"
 #include "lab/sim/packet.hpp"
+#include "lab/sim/processor.hpp"
 
 namespace pullwire::sim {
 
@@ -77,7 +78,8 @@ class Thread {
   /// `time` is global.
   void wake_at(Instant time);
   /// Called during an iteration; the next one starts no sooner than `duration` after it.
-  void spend_cpu_time(Duration duration);
+  /// With a `processor`, it starts once the thread has received `duration` there.
+  void spend_cpu_time(Duration duration, Processor* processor = nullptr);
 
  private:
   void handle_timer();
@@ -87,6 +89,7 @@ class Thread {
   std::function<Instant()> iterate_;
   Instant last_iteration_;
   Instant busy_end_time_;
+  bool has_processor_job_ = false;
   Instant deadline_ = kNever;
   /// The times of this thread's events in the loop, descending. Events cannot be cancelled, so one
   /// is added only for a deadline before all the others.

@@ -6,6 +6,7 @@
 
 #include "handshake/handshake_server.hpp"
 #include "lab/sim/credit_audit.hpp"
+#include "lab/sim/database_server.hpp"
 #include "lab/sim/host.hpp"
 #include "lab/sim/observed_store.hpp"
 #include "receiver/receiver_core.hpp"
@@ -28,6 +29,11 @@ struct ReceiverHostConfig {
   ApplicationTraits traits;
   /// If set, each start joins the lab's group with this entry.
   std::optional<GroupMember> member;
+  /// If not 0, packets, handshakes and store requests take CPU time on so many cores.
+  double core_count = 0;
+  double steal_fraction = 0;
+  /// If set, the requests to `shared_store` take their time there.
+  DatabaseServer* database_server = nullptr;
 };
 
 enum class StopCause : std::uint8_t {
@@ -69,7 +75,8 @@ class ReceiverHost final : public Host {
 
   /// One attempt of a receive call, which continues until it gets a message or `is_last_attempt`.
   /// `handed` must be empty.
-  void receive_messages(std::size_t max_count, DeliveryList& handed, bool is_last_attempt = false);
+  void receive_messages(std::size_t max_count, DeliveryList& handed, bool is_last_attempt = false,
+                        std::uint32_t partition_index = 0);
   /// `delivery` has a settlement.
   void settle_message(std::unique_ptr<Delivery> delivery);
   void release_message(std::unique_ptr<Delivery> delivery, std::optional<Duration> delay = {});
@@ -84,6 +91,12 @@ class ReceiverHost final : public Host {
   /// Sets what `authorize` returns for each later handshake.
   void set_admission(Status admission) { admission_ = std::move(admission); }
   void wake_application() { application_thread_.wake(); }
+  /// Calls `finish` after a thread of the process has computed for `cpu_time`.
+  void run_computation(Duration cpu_time, Callback finish);
+  /// Requires `ReceiverHostConfig::database_server`.
+  void run_transaction(DatabaseServer::Execute execute, Callback finish);
+  /// Returns null if computation takes no time.
+  Processor* find_processor() { return processor_ ? &*processor_ : nullptr; }
 
   /// Both require a live process, and wake the threads that take up what the caller changes.
   ReceiverCore& access_core();
@@ -114,19 +127,38 @@ class ReceiverHost final : public Host {
     DeliveryList settlements;
   };
 
+  /// Counts the handshakes that the host has begun.
+  struct CountingTlsEngine final : TlsEngine {
+    explicit CountingTlsEngine(TlsEngine& engine) : inner(engine) {}
+    std::unique_ptr<TlsSession> create_client(const std::string& server_name) override {
+      return inner.create_client(server_name);
+    }
+    std::unique_ptr<TlsSession> create_server() override {
+      ++server_count;
+      return inner.create_server();
+    }
+    Status verify_peer(const PeerIdentity& identity) const override {
+      return inner.verify_peer(identity);
+    }
+
+    TlsEngine& inner;
+    std::uint32_t server_count = 0;
+  };
+
   /// What ends with the process.
   struct Instance {
     Instance(ReceiverHost& host, std::shared_ptr<ReceiptStore> receipt_store);
 
     std::shared_ptr<ReceiptStore> store;
     ReceiverCore core;
+    CountingTlsEngine tls_engine;
     HandshakeServer handshake_server;
     CreditAudit audit;
     /// By handshake id.
     std::map<std::uint64_t, std::string> attaching_names;
     std::uint64_t handshake_count = 0;
-    /// Of the receive call in progress.
-    std::optional<std::uint64_t> check_round;
+    /// By partition, of the receive call in progress.
+    std::vector<std::optional<std::uint64_t>> check_rounds;
     bool is_draining = false;
     /// The store requests that wait for `resume_store`.
     std::vector<Callback> blocked_requests;
@@ -135,6 +167,7 @@ class ReceiverHost final : public Host {
   Result<std::shared_ptr<ReceiptStore>> open_store();
   void stop_process(StopCause cause);
   Duration draw_store_delay();
+  Duration get_packet_cost() const;
   Datagram make_datagram(Packet& packet) const;
   void flush_transmit_queue();
   Instant run_handshake_iteration();
@@ -153,6 +186,7 @@ class ReceiverHost final : public Host {
 
   ReceiverHostConfig config_;
   ReceiverApplication& application_;
+  std::optional<Processor> processor_;
   IoThread handshake_thread_;
   std::deque<IoThread> shard_threads_;
   Thread application_thread_;

@@ -9,6 +9,7 @@
 #include "lab/record/records.hpp"
 #include "lab/record/run_metadata.hpp"
 #include "lab/sim/application_store.hpp"
+#include "lab/sim/batch_worker.hpp"
 #include "lab/sim/payload_source.hpp"
 #include "lab/sim/receiver_host.hpp"
 #include "lab/sim/sender_host.hpp"
@@ -94,9 +95,10 @@ class Gateway final : public SenderApplication {
 };
 
 /// Takes messages as the scenario's consumer model says.
-class Aggregator final : public ReceiverApplication {
+class Aggregator final : public ReceiverApplication, private BatchApplication {
  public:
-  /// With `store`, each effect is committed together with its receipt.
+  /// With `store`, each effect is committed together with its receipt. With
+  /// `config.database_server`, BatchWorkers do that.
   Aggregator(Environment& environment, const lab::Scenario& scenario, ReceiverHostConfig config,
              Ledger& ledger, ApplicationStore* store);
 
@@ -105,16 +107,27 @@ class Aggregator final : public ReceiverApplication {
   void set_database_writable(bool is_writable);
   /// Returns the number of handshakes since the previous call.
   std::uint64_t take_handshake_count() { return std::exchange(handshake_count_, 0); }
+  /// Counts the appends that its BatchWorkers have repeated.
+  std::uint64_t get_repeat_count() const { return repeat_count_; }
 
   Duration process_messages() override;
   void handle_event(const Event& event) override;
-  void handle_stop(StopCause /*cause*/) override { held_.emplace(model_); }
+  void handle_stop(StopCause cause) override;
   void observe_reply(const std::string& /*sender_name*/) override { ++handshake_count_; }
 
  private:
   lab::MessageKey get_key(const Delivery& delivery) const;
-  void record_hand_over(std::unique_ptr<Delivery> delivery);
+  lab::ReceiveRecord& get_record(lab::MessageKey key);
+  /// Returns false if no gateway has sent `delivery`, which ends the run.
+  bool record_hand_over(const Delivery& delivery);
   void take_message(std::unique_ptr<Delivery> delivery);
+  void poll_workers();
+
+  Verdict get_verdict(const Delivery& delivery) const override;
+  void record_batch(const DeliveryList& batch) override;
+  Duration take_apply_time(const DeliveryList& batch) override;
+  void commit_message(const Delivery& delivery, Verdict verdict) override;
+  void handle_repeat() override { ++repeat_count_; }
 
   Environment& environment_;
   const lab::Scenario& scenario_;
@@ -123,7 +136,9 @@ class Aggregator final : public ReceiverApplication {
   lab::ConsumerModel model_;
   std::optional<lab::ConsumerQueue<std::unique_ptr<Delivery>>> held_;
   ReceiverHost host_;
+  std::deque<BatchWorker> workers_;
   DeliveryList handed_;
+  std::uint64_t repeat_count_ = 0;
   std::uint32_t handed_count_ = 0;
   std::uint64_t handshake_count_ = 0;
   bool is_database_writable_ = true;

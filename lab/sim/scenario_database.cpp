@@ -7,7 +7,11 @@ ScenarioDatabase::ScenarioDatabase(Environment& environment, const lab::Scenario
     : environment_(environment),
       scenario_(scenario),
       ledger_(ledger),
-      stores_(scenario.aggregators.group ? 1 : scenario.aggregators.count) {}
+      stores_(scenario.aggregators.group ? 1 : scenario.aggregators.count) {
+  if (scenario.costs.database_core_count > 0) {
+    server_.emplace(environment, scenario.costs);
+  }
+}
 
 std::shared_ptr<ApplicationStore> ScenarioDatabase::open_store(std::uint32_t receiver) {
   std::shared_ptr<ApplicationStore>& store = stores_[receiver % stores_.size()];
@@ -49,6 +53,9 @@ void ScenarioDatabase::begin_event(const lab::Event& event) {
   for (const auto& store : stores_) {
     store->set_faults({.refusal = is_pause ? 0.0 : 1.0});
   }
+  if (server_ && is_pause) {
+    server_->get_processor().pause();
+  }
   for (Aggregator* client : clients_) {
     client->set_database_writable(false);
     if (is_pause) {
@@ -67,6 +74,9 @@ void ScenarioDatabase::end_event(const lab::Event& event) {
     if (event.kind != lab::EventKind::pause_database) {
       store->restart();
     }
+  }
+  if (server_ && event.kind == lab::EventKind::pause_database) {
+    server_->get_processor().resume();
   }
   for (Aggregator* client : clients_) {
     client->set_database_writable(true);

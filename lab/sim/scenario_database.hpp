@@ -12,6 +12,8 @@ class ScenarioDatabase {
 
   /// Returns the store of the host with index `receiver`, or null if the scenario has no SQL store.
   std::shared_ptr<ApplicationStore> open_store(std::uint32_t receiver);
+  /// Returns null unless the scenario has `costs.database_cores`.
+  DatabaseServer* find_server() { return server_ ? &*server_ : nullptr; }
   /// `aggregator` must outlive this object's events.
   void add_client(Aggregator& aggregator) { clients_.push_back(&aggregator); }
   /// Call it once, after every `open_store` and `add_client`.
@@ -29,6 +31,7 @@ class ScenarioDatabase {
   Ledger& ledger_;
   /// One for a group, otherwise one per aggregator. They share a server.
   std::vector<std::shared_ptr<ApplicationStore>> stores_;
+  std::optional<DatabaseServer> server_;
   std::vector<Aggregator*> clients_;
   /// What an asynchronous replica has received when its primary is killed.
   std::vector<RowMap> replica_rows_;

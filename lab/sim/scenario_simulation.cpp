@@ -82,6 +82,13 @@ class ScenarioSimulation {
       ReceiverHostConfig config = make_receiver_config(scenario_, deployment, receiver);
       config.shared_store = store;
       config.audit_interval = kAuditInterval;
+      config.core_count = scenario_.costs.member_core_count;
+      config.steal_fraction = scenario_.costs.steal_fraction;
+      config.database_server = database_.find_server();
+      if (config.database_server != nullptr) {
+        config.traits = {.is_transactional = true,
+                         .partition_count = BatchWorker::kCountPerConsumer};
+      }
       if (scenario_.aggregators.lane_count != 0) {
         config.member = {config.name,
                          {to_string(make_receiver_address(receiver, deployment.uses_ipv6))}};
@@ -294,8 +301,24 @@ class ScenarioSimulation {
       }
     }
     add_connect_time(counters);
+    add_cost_counters(counters);
     add_counter("simulator_events", environment_.get_loop().get_event_count());
     return result;
+  }
+
+  void add_cost_counters(std::map<std::string, double>& counters) {
+    DatabaseServer* server = database_.find_server();
+    if (server != nullptr) {
+      counters["database_cpu_seconds"] = to_seconds(server->get_processor().get_used_time());
+    }
+    for (Aggregator& aggregator : aggregators_) {
+      if (const Processor* processor = aggregator.get_host().find_processor()) {
+        counters["member_cpu_seconds"] += to_seconds(processor->get_used_time());
+      }
+      if (server != nullptr) {
+        counters["failed_appends"] += static_cast<double>(aggregator.get_repeat_count());
+      }
+    }
   }
 
   void add_connect_time(std::map<std::string, double>& counters) const {
