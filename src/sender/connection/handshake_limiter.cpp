@@ -25,6 +25,12 @@ bool HandshakeLimiter::is_backup(const Route& route) const {
   return context_.uplinks[route.socket_index]->config.is_backup_for(route.remote);
 }
 
+bool HandshakeLimiter::is_unused_backup(const Route& route) const {
+  // If the backup is down too, the receiver may be what has failed.
+  return !uses_backups_ && is_backup(route) &&
+         (is_fallback(route) || context_.uplinks[route.socket_index]->is_down);
+}
+
 bool HandshakeLimiter::is_limited(Instant now) const {
   return failure_time_ <= now - kUnlimitedTime;
 }

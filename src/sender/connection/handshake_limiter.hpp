@@ -41,7 +41,8 @@ class HandshakeLimiter final : public RoutePolicy {
   };
 
   bool is_backup(const Route& route) const;
-  bool is_unused_backup(const Route& route) const { return !uses_backups_ && is_backup(route); }
+  /// Returns false if the backup of `route` is the sender's only uplink that works.
+  bool is_unused_backup(const Route& route) const;
   /// Returns false without a failure, and in its first seconds.
   bool is_limited(Instant now) const;
   /// Returns the pause after which a probe on `route` needs no turn.
