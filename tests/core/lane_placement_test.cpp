@@ -54,18 +54,20 @@ TEST(LanePlacementTest, NewMemberMovesNoLightSenderBetweenTwoOthers) {
 class LaneWidthTest : public testing::Test {
  protected:
   /// Returns the width after `duration` at `rate` bytes per second.
-  std::uint32_t offer_load(std::uint64_t rate, Duration duration) {
+  std::uint32_t offer_load(std::uint64_t rate, Duration duration,
+                           std::uint64_t message_size = 10'000) {
     for (const Instant end = now_ + duration; now_ < end;) {
       now_ += 100ms;
-      offered_size_ += rate / 10;
-      width_.update_value(now_, offered_size_, LaneWidth::kSlotsPerLink * kSlotRate);
+      load_.size += rate / 10;
+      load_.message_count += (rate / 10 + message_size - 1) / message_size;
+      width_.update_value(now_, load_, LaneWidth::kSlotsPerLink * kSlotRate);
     }
     return width_.get_value();
   }
 
   Instant now_;
-  std::uint64_t offered_size_ = 0;
-  LaneWidth width_{8};
+  OfferedLoad load_;
+  LaneWidth width_{now_, 8};
 };
 
 TEST_F(LaneWidthTest, DoublesWithTheLoadUpToTheLaneCount) {
@@ -79,10 +81,31 @@ TEST_F(LaneWidthTest, IgnoresAShortBurst) {
   EXPECT_EQ(offer_load(9 * kSlotRate, 1s), 1U);
 }
 
-TEST_F(LaneWidthTest, FollowsTheFirstLoadAtOnceAndCorrectsThatResult) {
+TEST_F(LaneWidthTest, FollowsAHeavyFirstLoadAtOnceAndKeepsThatResult) {
   offer_load(0, 1min);
-  EXPECT_EQ(offer_load(5 * kSlotRate, 300ms), 8U);
-  EXPECT_EQ(offer_load(0, LaneWidth::kWindow), 1U);
+  EXPECT_EQ(offer_load(7 * kSlotRate, 300ms), 8U);
+  EXPECT_EQ(offer_load(0, LaneWidth::kShrinkDelay - 1s), 8U);
+  EXPECT_EQ(offer_load(0, 2 * LaneWidth::kShrinkDelay + 20s), 1U);
+}
+
+TEST_F(LaneWidthTest, IgnoresOneLargeMessageAtTheStart) {
+  offer_load(15 * kSlotRate, 100ms, 2 * kSlotRate);
+  EXPECT_EQ(offer_load(kSlotRate / 10, 2s), 1U);
+}
+
+TEST_F(LaneWidthTest, FollowsTheRateOfSmallMessages) {
+  constexpr std::uint64_t kSize = 100;
+  EXPECT_EQ(offer_load(kSize * LaneWidth::kSlotMessageRate / 2, 1min, kSize), 1U);
+  EXPECT_EQ(offer_load(kSize * LaneWidth::kSlotMessageRate * 3, 20s, kSize), 4U);
+}
+
+TEST_F(LaneWidthTest, InitialWidthIsValidAndShrinksWithoutMessages) {
+  EXPECT_EQ(LaneWidth(now_, 8, 0).get_value(), 1U);
+  EXPECT_EQ(LaneWidth(now_, 8, 7).get_value(), 4U);
+  EXPECT_EQ(LaneWidth(now_, 3, UINT64_MAX).get_value(), 4U);
+  width_ = LaneWidth(now_, 8, 4);
+  EXPECT_EQ(offer_load(0, LaneWidth::kShrinkDelay - 1s), 4U);
+  EXPECT_EQ(offer_load(0, LaneWidth::kShrinkDelay + 2s), 1U);
 }
 
 TEST_F(LaneWidthTest, HalvesOnlyAfterALongTimeBelowAQuarter) {

@@ -45,6 +45,16 @@ class LaneTest : public WorldTest {
         {lab::get_aggregator_name(index), {to_string(make_receiver_address(index, false))}}));
   }
 
+  void add_absent_members(int count) {
+    // The receiver at this address has another name.
+    for (int index = 0; index < count; ++index) {
+      ASSERT_TRUE(add_group_member(get_store(), lab::kGroupName,
+                                   {"absent-" + std::to_string(index),
+                                    {to_string(make_receiver_address(0, false))},
+                                    kMaxMemberWeight}));
+    }
+  }
+
   void remove_member(std::uint32_t index) {
     ASSERT_TRUE(remove_group_member(get_store(), lab::kGroupName, lab::get_aggregator_name(index)));
   }
@@ -129,6 +139,37 @@ TEST_F(LaneTest, WidthFollowsTheLoad) {
   expect_all_delivered_once(1s);
 }
 
+TEST_F(LaneTest, RestartedSenderAttachesEachLaneWhereItStays) {
+  config_.scenario.aggregators.link_bits_per_second = 100e6;
+  start_with_members({0, 1, 2, 3, 4});
+  spread_lanes();
+  run_load(3s, 4000);
+  const std::vector<std::uint32_t> owners = list_owners();
+  restart_sender();
+  const std::uint32_t detach_count = get_sender().get_event_count(EventKind::disconnected);
+  run_load(5s, 4000);
+  EXPECT_EQ(list_owners(), owners);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::disconnected), detach_count);
+
+  world_->run_for(3 * LaneWidth::kShrinkDelay + 1min);
+  restart_sender();
+  EXPECT_EQ(get_lanes().get_width(), 1U);
+}
+
+TEST_F(LaneTest, IdleLanesOnABackupUplinkLeaveADrainingMemberPastManyThatRefuse) {
+  config_.scenario.gateways[0].paths.emplace_back(make_path(60ms, 10)).backup = true;
+  add_event(lab::EventKind::cut_path, 11s, 1h);
+  start_with_members({1});
+  add_absent_members(4);
+  add_member(2);
+  world_->kill_receiver(2);
+  ASSERT_TRUE(drain_group_member(get_store(), lab::kGroupName, lab::get_aggregator_name(1)));
+  world_->run_for(2min);
+  world_->start_receiver(2);
+  world_->run_for(3min);
+  EXPECT_THAT(list_owners(), Each(2U));
+}
+
 TEST_F(LaneTest, OverloadOfTheMembersDoesNotWiden) {
   config_.scenario.aggregators.link_bits_per_second = 8000e6;
   lab::Event& event = add_event(lab::EventKind::set_link, 14s, 3s);
@@ -188,13 +229,7 @@ TEST_F(LaneTest, LaneLeavesADrainingMemberAlthoughItsPreferredOneIsDead) {
 TEST_F(LaneTest, LaneLeavesADrainingMemberPastManyThatRefuse) {
   start_with_members({1, 2});
   const std::uint32_t draining = list_owners().front();
-  // The receiver at this address has another name.
-  for (int index = 0; index < 8; ++index) {
-    ASSERT_TRUE(add_group_member(get_store(), lab::kGroupName,
-                                 {"absent-" + std::to_string(index),
-                                  {to_string(make_receiver_address(0, false))},
-                                  kMaxMemberWeight}));
-  }
+  add_absent_members(8);
   ASSERT_TRUE(drain_group_member(get_store(), lab::kGroupName, lab::get_aggregator_name(draining)));
   run_load(20s);
   EXPECT_THAT(list_owners(), Each(1 + 2 - draining));

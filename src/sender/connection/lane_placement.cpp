@@ -50,37 +50,52 @@ std::vector<std::vector<std::size_t>> rank_members(const std::vector<GroupMember
   return rankings;
 }
 
-bool LaneWidth::update_value(Instant now, std::uint64_t offered_size, std::uint64_t link_rate) {
-  if (offered_size == 0) {
-    return false;
+LaneWidth::LaneWidth(Instant now, std::uint32_t lane_count, std::uint64_t initial_width)
+    : lane_count_(lane_count),
+      width_(std::bit_floor(static_cast<std::uint32_t>(
+          std::clamp<std::uint64_t>(initial_width, 1, std::bit_ceil(lane_count))))),
+      load_time_(now) {}
+
+double LaneWidth::measure_slot_count(Instant now, const OfferedLoad& load,
+                                     std::uint64_t link_capacity) {
+  if (load.message_count == 0) {
+    return 0;
   }
   window_start_ = window_start_.value_or(now);
   const Duration elapsed = now - *window_start_;
-  const bool is_first_window = window_start_size_ == 0;
+  const auto size = static_cast<double>(load.size - window_start_load_.size);
+  const double link_seconds =
+      size / static_cast<double>(std::max(link_capacity / kSlotsPerLink, kMinSlotRate));
+  const double cpu_seconds =
+      static_cast<double>(load.message_count - window_start_load_.message_count) / kSlotMessageRate;
+  // On a slow link, one large message would otherwise be enough.
+  const double early_seconds =
+      std::max(size >= kMinSlotRate * to_seconds(kWindow) ? link_seconds : 0, cpu_seconds);
+  const bool is_first_window = window_start_load_.message_count == 0;
   if (is_first_window && elapsed < kWindow &&
-      (elapsed < kMinFirstWindow || offered_size < kMinSlotRate * (kWindow / 1s))) {
-    return false;
+      (elapsed < kMinFirstWindow || early_seconds < to_seconds(kMinFirstLoadTime))) {
+    return 0;
+  }
+  if (elapsed >= kWindow) {
+    window_start_ = now;
+    window_start_load_ = load;
   }
   // A later window counts in full before its end, so that a short burst changes nothing.
-  const double slot_count = static_cast<double>(offered_size - window_start_size_) /
-                            to_seconds(is_first_window ? elapsed : std::max(elapsed, kWindow)) /
-                            static_cast<double>(std::max(link_rate / kSlotsPerLink, kMinSlotRate));
+  return std::max(link_seconds, cpu_seconds) /
+         to_seconds(is_first_window ? elapsed : std::max(elapsed, kWindow));
+}
+
+bool LaneWidth::update_value(Instant now, const OfferedLoad& load, std::uint64_t link_capacity) {
+  const double slot_count = measure_slot_count(now, load, link_capacity);
   const std::uint32_t former_width = width_;
   while (width_ < lane_count_ && slot_count > width_) {
     width_ *= 2;
   }
-  // The end of the first window corrects an early result.
-  while (width_ > 1 && 4 * slot_count < width_ &&
-         (is_first_window ? elapsed >= kWindow : now >= load_time_ + kShrinkDelay)) {
-    width_ /= 2;
-    load_time_ = now;
-  }
   if (4 * slot_count >= width_) {
     load_time_ = now;
-  }
-  if (elapsed >= kWindow) {
-    window_start_ = now;
-    window_start_size_ = offered_size;
+  } else if (width_ > 1 && now >= load_time_ + kShrinkDelay) {
+    width_ /= 2;
+    load_time_ = now;
   }
   return width_ != former_width;
 }

@@ -18,9 +18,7 @@ class LaneSet final : public MemberListObserver {
 
   /// Takes the lanes in their order. Any further connection has the candidates of lane 0.
   void add_connection(Instant now, SenderConnection& connection);
-  void remove_connection(const SenderConnection& connection) {
-    std::erase(connections_, &connection);
-  }
+  void remove_connection(SenderConnection& connection);
   std::uint32_t get_width() const { return width_.get_value(); }
 
   const MemberList& get_member_list() const override { return list_; }
@@ -33,6 +31,8 @@ class LaneSet final : public MemberListObserver {
   Instant update_state(Instant now, bool is_full_poll);
 
  private:
+  /// Writes `list_` and the width to a durable outbox.
+  void store_placement(Instant now);
   /// Fills `members_` and `member_endpoints_` from `list_`.
   void resolve_members();
   /// Returns whether `unlisted_endpoints_` has changed.
@@ -62,12 +62,16 @@ class LaneSet final : public MemberListObserver {
   /// The other endpoints that a connection still uses. They are the last candidates of all.
   std::vector<ReceiverEndpoint*> unlisted_endpoints_;
   LaneWidth width_;
+  /// The offered load minus the counters of `connections_`, modulo 2^64.
+  OfferedLoad load_offset_;
   /// The highest that the lanes' members have last reported.
-  std::uint64_t link_rate_ = UINT64_MAX;
+  std::uint64_t link_capacity_ = UINT64_MAX;
   /// By slot.
   std::vector<Ranking> rankings_;
   bool are_attaches_deferred_ = false;
   StandbySession standby_;
+  /// Since when no lane's member has had a session, or kNever.
+  Instant outage_start_time_ = kNever;
   /// What the latest `update_state` returned.
   Instant deadline_;
 };
