@@ -174,10 +174,18 @@ TEST_F(LaneTest, OverloadOfTheMembersDoesNotWiden) {
   config_.scenario.aggregators.link_bits_per_second = 8000e6;
   lab::Event& event = add_event(lab::EventKind::set_link, 14s, 3s);
   event.aggregators = {0, 1};
-  event.bits_per_second = 2e6;
+  event.bits_per_second = 4e6;
+  add_gateways(15, {make_path(20ms, 1000)});
   start_with_members({0, 1});
-  run_load(9s, 8000);
-  EXPECT_EQ(get_lanes().get_width(), 1U);
+  for (Duration time{}; time < 9s; time += 100ms) {
+    for (ObservedSender& sender : world_->get_senders()) {
+      sender.send_message({.size = 16'000});
+    }
+    world_->run_for(100ms);
+  }
+  for (ObservedSender& sender : world_->get_senders()) {
+    EXPECT_EQ(sender.get_host().get_core().get_group(0).get_lanes()->get_width(), 1U);
+  }
   expect_all_delivered_once(5s);
 }
 
