@@ -180,18 +180,7 @@ void World::start_sender(std::uint32_t index) {
 void World::kill_sender(std::uint32_t index) {
   environment_.trace("S{} stops", index);
   enabled_senders_.erase(index);
-  SenderHost& host = senders_[index].get_host();
-  for (std::uint32_t connection = 0;
-       host.get_process().is_alive() && connection < host.get_core().count_connections();
-       ++connection) {
-    // The record of a start is synced no later than its first message.
-    const MessageLedger& ledger = host.get_core().get_outbox().get_ledger(connection);
-    if (!ledger.is_attach_state_synced() &&
-        ledger.get_progress().stored_sequence <= ledger.list_streams().back().sequences.begin) {
-      oracle_.record_unsynced_attach_state(index);
-    }
-  }
-  host.kill_process();
+  senders_[index].get_host().kill_process();
   oracle_.record_sender_stop(index);
 }
 

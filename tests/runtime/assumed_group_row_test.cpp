@@ -10,9 +10,9 @@ TEST(AssumedGroupRowTest, HasNoUnrecordedOwnerUnlikeARowWithoutAnIndex) {
   const UniqueId token{{1}};
   const AttachRequest request{.owner_token = token};
   ConnectionRow row{.ownership = {.epoch = 1, .owner_token = token}};
-  EXPECT_TRUE(has_unrecorded_owner(request, &row));
+  EXPECT_TRUE(has_unrecorded_owner(request, &row, {}));
   row.creation_index = 1;
-  EXPECT_FALSE(has_unrecorded_owner(request, &row));
+  EXPECT_FALSE(has_unrecorded_owner(request, &row, {}));
 }
 
 }  // namespace

@@ -453,6 +453,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   }
 
   AttachReply reply = make_reply(now, request, *record, result);
+  reply.transactional_epoch = operation.is_transactional ? result.ownership.epoch : 0;
   return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes),
                         std::move(result.deferred_sequences)};
 }

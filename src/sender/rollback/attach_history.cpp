@@ -18,7 +18,7 @@ enum class StateType : std::uint64_t {
   report_acknowledged = 5,
   tag_ceiling = 6,
   group_record = 7,
-  // 11, 13, 14 and 24 to 27 are reserved.
+  // 11, 13, 14, 24 to 27 and 34 are reserved.
   reported_end = 8,
   listed_streams = 9,
   further_tags = 10,
@@ -31,15 +31,13 @@ enum class StateType : std::uint64_t {
   move = 31,
   former_store_end = 32,
   missing_tag = 33,
-  token_attach = 34,
+  transactional_epoch = 35,
+  uncovered_end = 36,
   withheld_tags = 40,
 };
 
 /// A reply has kLatestStreamCount unlisted streams, and a restored store shows earlier ones again.
 constexpr std::size_t kMaxReportedEndCount = 8 * kLatestStreamCount;
-
-/// After this many starts without a reply, a store may take its own last attach for another copy's.
-constexpr std::size_t kMaxTokenAttachCount = 64;
 
 /// Bounds the `later_tags` of one stream in an event to 8 MiB.
 constexpr std::size_t kMaxReportedTagCount = std::size_t{1} << 20U;
@@ -141,11 +139,6 @@ AttachHistory::AttachHistory(Instant now, SenderContext& context, MessageLedger&
   if (flags_resubmissions()) {
     ledger_.flag_tags_through(state_.tag_ceiling);
   }
-  if (state_.owner_token) {
-    state_.token_attaches.push_back({context_.instance_id});
-    keep_last_elements(state_.token_attaches, kMaxTokenAttachCount);
-    store_state(now);
-  }
   if (state_.outbox_behind && !state_.is_report_acknowledged) {
     report_outbox_behind();
   }
@@ -159,8 +152,11 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::owner_token:
         state.owner_token = value.read_fixed<UniqueId>();
         break;
-      case StateType::token_attach:
-        state.token_attaches.push_back(read_instance_attach(value));
+      case StateType::transactional_epoch:
+        state.transactional_epoch = value.read_varint();
+        break;
+      case StateType::uncovered_end:
+        state.uncovered_end = value.read_varint();
         break;
       case StateType::acknowledged_loss_id:
         state.acknowledged_loss_id = value.read_fixed<UniqueId>();
@@ -229,8 +225,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
 std::vector<std::byte> AttachHistory::encode_state() const {
   ParameterWriter<StateType> writer;
   writer.add_parameter(StateType::owner_token, state_.owner_token);
-  for (const InstanceAttach& attach : state_.token_attaches) {
-    writer.add_parameter(StateType::token_attach, encode_instance_attach(attach));
+  writer.add_parameter(StateType::transactional_epoch, state_.transactional_epoch);
+  if (state_.uncovered_end != 0) {
+    writer.add_parameter(StateType::uncovered_end, state_.uncovered_end);
   }
   writer.add_parameter(StateType::acknowledged_loss_id, state_.acknowledged_loss_id);
   if (state_.outbox_behind) {
@@ -390,7 +387,10 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
   keep_last_elements(request.former_groups, kMaxFormerGroupCount);
   state_.listed_streams.extend_request(request);
   request.verdicts = state_.verdicts;
-  request.token_attaches = state_.token_attaches;
+  if (state_.transactional_epoch > 0U && ledger_.get_store_id() &&
+      request.confirmed.find_absent(0) >= state_.uncovered_end) {
+    request.transactional_owner = {*ledger_.get_store_id(), *state_.transactional_epoch};
+  }
   std::erase_if(state_.moves, [&](const PendingMove& pending) {
     return pending.end_sequence <= ledger_.get_progress().completed_sequence;
   });
@@ -431,6 +431,17 @@ void AttachHistory::handle_close() {
   }
 }
 
+void AttachHistory::record_owner_kind(const AttachReply& reply) {
+  const auto previous_epoch = std::exchange(state_.transactional_epoch, reply.transactional_epoch);
+  const bool has_same_store = ledger_.get_store_id() == reply.store_id;
+  if (ledger_.get_store_id() && (!has_same_store || previous_epoch.value_or(0) == 0) &&
+      reply.transactional_epoch != 0) {
+    state_.uncovered_end = ledger_.get_progress().next_sequence;
+  }
+  has_unsynced_report_ |=
+      !has_same_store || (reply.transactional_epoch == 0 && previous_epoch != 0U);
+}
+
 void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply) {
   if (state_.owner_token == reply.owner_token) {
     return;
@@ -463,11 +474,10 @@ void AttachHistory::apply_reply(Instant now, const AttachReply& reply) {
   if (ledger_.get_store_id().value_or(reply.store_id) != reply.store_id) {
     record_store_change(now);
   }
+  record_owner_kind(reply);
   ledger_.set_receiver(now, reply.store_id, reply.max_message_size);
   flag_possible_repeats(now, reply);
-  if (std::exchange(state_.owner_token, reply.owner_token) != reply.owner_token || !has_reply()) {
-    state_.token_attaches = {{request_.instance_id, request_.attach_number}};
-  }
+  state_.owner_token = reply.owner_token;
   state_.is_report_stored |= request_.outbox_behind.has_value();
   state_.listed_streams.record_request(request_);
   state_.own_streams.record_request(request_);

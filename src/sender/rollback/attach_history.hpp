@@ -44,8 +44,9 @@ class AttachHistory {
   /// Returns whether a further attach must take an `outbox_behind` to the receipt store.
   bool has_unstored_report() const { return state_.outbox_behind && !state_.is_report_stored; }
 
-  /// Returns whether the outbox has synced every `outbox_behind`. Until then nothing may be
-  /// transmitted, because a receipt would remove the evidence from the store.
+  /// Returns whether the outbox has synced every `outbox_behind`, and each change of the store or
+  /// to an owner without transactions. Until then nothing may be transmitted: a receipt would
+  /// remove the evidence from the store, and a restart would take a missing receipt for a proof.
   bool check_report_synced() {
     has_unsynced_report_ &= !ledger_.is_attach_state_synced();
     return !has_unsynced_report_;
@@ -118,6 +119,10 @@ class AttachHistory {
     return decode_state(attach_state).group_record;
   }
 
+  static std::optional<std::uint64_t> read_missing_tag(std::span<const std::byte> attach_state) {
+    return decode_state(attach_state).missing_tag;
+  }
+
   /// Returns whether that connection has ever reported `outbox_behind`.
   static bool was_behind(std::span<const std::byte> attach_state) {
     return decode_state(attach_state).outbox_behind.has_value();
@@ -134,8 +139,11 @@ class AttachHistory {
  private:
   struct State {
     std::optional<UniqueId> owner_token;
-    /// As in AttachRequest.
-    std::vector<InstanceAttach> token_attaches;
+    /// From the same reply. Release 0.3.0 stored none.
+    std::optional<std::uint64_t> transactional_epoch;
+    /// One past the last message that an earlier owner may have had without transactions, or with
+    /// another store.
+    std::uint64_t uncovered_end = 0;
     std::optional<UniqueId> acknowledged_loss_id;
     /// The latest one, whether the receipt store has it, and whether it was acknowledged.
     std::optional<RollbackReport> outbox_behind;
@@ -172,6 +180,8 @@ class AttachHistory {
   void compact_ambiguous_sequences();
   /// The new store may have other messages with the ids that the former one has had.
   void record_store_change(Instant now);
+  /// Call it before the ledger takes the store id of `reply`.
+  void record_owner_kind(const AttachReply& reply);
   void flag_possible_repeats(Instant now, const AttachReply& reply);
   bool is_reported(const StreamPosition& position) const;
   /// A name separates the outbox's streams from other outboxes', so `reply` may show some that

@@ -360,8 +360,8 @@ Status load_unnamed_history(ReceiptTransaction& transaction, RowCache& cache,
     }
     for (const StoredRow& row : (*stored)[2 * position]) {
       const StreamId id = get_key_stream_id(row.key);
-      // An outbox that lists an unnamed stream has its past, and was compared without its name.
-      if (reader.former_connections.empty() &&
+      // An outbox that lists an unnamed stream may be a backup that another outbox has followed.
+      if (std::ranges::count(reader.other_streams, id, &CachedStream::id) == 0 &&
           std::ranges::count(reader.listed_streams, id, &CachedStream::id) == 0) {
         reader.unnamed_streams.push_back({id, &cache.request_row(make_stream_key(id))});
       }
@@ -471,15 +471,15 @@ void take_ownership(const AttachOperation& operation, std::uint64_t incarnation,
     result.drained_sequences = row.drained_sequences;
   }
   result.previous_ownership = row.ownership;
-  const bool is_repeated =
-      row.attach_id == operation.random_id && row.ownership.owner_token == operation.random_id;
+  const bool is_repeated = row.attach_id == make_attach_id(operation) &&
+                           row.ownership.owner_token == operation.random_id;
   const bool is_kept = operation.keeps_ownership && operation.own_ownership == row.ownership;
   if (!is_current || row.drained_sequences || !(is_repeated || is_kept)) {
     row.ownership = {row.ownership.epoch + 1, operation.random_id, incarnation};
   }
   row.instance_id = operation.request.instance_id;
   row.attach_number = operation.request.attach_number;
-  row.attach_id = operation.random_id;
+  row.attach_id = make_attach_id(operation);
   if (row.group_name || !operation.request.is_group_assumed) {
     row.group_name = operation.request.group_name;
   }
@@ -577,9 +577,10 @@ const ConnectionRow* find_previous_row(const AttachRows& rows) {
 
 /// Sets `StreamRow::had_nontransactional_owner` in the streams that can still have a hand-over, and
 /// returns whether one of them has it. Call it before `take_ownership` and `register_streams`.
-bool record_owner_kind(const AttachOperation& operation, const AttachRows& rows) {
+bool record_owner_kind(const AttachOperation& operation, const AttachRows& rows,
+                       const UniqueId& store_id) {
   const AttachRequest& request = operation.request;
-  bool is_unrecorded = has_unrecorded_owner(request, find_previous_row(rows));
+  bool is_unrecorded = has_unrecorded_owner(request, find_previous_row(rows), store_id);
   bool is_previous_marked = false;
   bool had_nontransactional_owner = false;
   for (std::size_t index = 0; index < rows.listed_streams.size(); ++index) {
@@ -1019,8 +1020,8 @@ void exchange_tags(const AttachOperation& operation, const AttachRows& rows,
 }
 
 Result<AttachResult> attach_connection(const AttachOperation& operation, const AttachRows& rows,
-                                       const LegacyNames& legacy_names, std::uint64_t incarnation,
-                                       IndexChanges& index_changes) {
+                                       const LegacyNames& legacy_names, const UniqueId& store_id,
+                                       std::uint64_t incarnation, IndexChanges& index_changes) {
   const AttachRequest& request = operation.request;
   if (const Status status = verify_rows(operation, rows, legacy_names); !status) {
     return status.error();
@@ -1031,7 +1032,8 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
   }
   const auto* stored = rows.connection->find_content<ConnectionRow>();
   if (stored != nullptr && stored->instance_id == request.instance_id &&
-      stored->attach_number >= request.attach_number && stored->attach_id != operation.random_id) {
+      stored->attach_number >= request.attach_number &&
+      stored->attach_id != make_attach_id(operation)) {
     return Error{ErrorCode::superseded, kNewerAttachText};
   }
   result.contest_mark = contest_owners(operation, rows, incarnation);
@@ -1043,7 +1045,7 @@ Result<AttachResult> attach_connection(const AttachOperation& operation, const A
         return stream.cached->version == 0;
       });
   result.follows_unanswered_attach = follows_unanswered_attach(request, find_previous_row(rows));
-  result.had_nontransactional_owner = record_owner_kind(operation, rows);
+  result.had_nontransactional_owner = record_owner_kind(operation, rows, store_id);
   const bool is_latest_owner =
       stored != nullptr && request.owner_token == stored->ownership.owner_token;
   const bool has_positions = needs_positions(request, rows);
@@ -1144,7 +1146,8 @@ Result<std::vector<Result<AttachResult>>> attach_connections(
         std::optional<UniqueId> new_mark;
         for (std::size_t index = 0; index < operations.size(); ++index) {
           results.push_back(attach_connection(operations[index], rows[index], *legacy_names,
-                                              transaction.get_incarnation(), index_changes));
+                                              store.get_id(), transaction.get_incarnation(),
+                                              index_changes));
           if (results.back()) {
             results.back()->lineage = *lineage;
             // A contestant repeats its attach until the mark has expired.

@@ -47,7 +47,7 @@ struct ConnectionRow {
   Ownership ownership;
   UniqueId instance_id;
   std::uint64_t attach_number = 0;
-  /// The `random_id` of the last accepted attach.
+  /// Of the last accepted attach. See `make_attach_id`.
   UniqueId attach_id;
   std::optional<UniqueId> contest_mark;
   /// Set once `ownership` has ended in a drain.
