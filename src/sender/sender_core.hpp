@@ -30,7 +30,9 @@ struct GroupLayout {
   /// See Group::get_last_stored_tag.
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<std::uint64_t> last_high_priority_tag;
-  std::optional<std::uint64_t> passed_tag;
+  /// As in GroupPlan.
+  std::optional<std::uint64_t> normal_passed_tag;
+  std::optional<std::uint64_t> high_passed_tag;
 };
 
 /// Not thread-safe. `now` never decreases. After any input, call `poll_transmit`, then collect

@@ -2,7 +2,6 @@
 #include "lab/fake_disk/fake_disk.hpp"
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/outbox_helpers.hpp"
-#include "tests/support/temporary_directory.hpp"
 
 namespace pullwire {
 namespace {
@@ -44,28 +43,6 @@ TEST_F(KnownSendBufferIssue, RepliesExceedSendBuffer) {
   ASSERT_THAT(connection_.flush(kTestTimeout), IsOk());
   if (get_buffered_bytes() > kSendBuffer) {
     GTEST_SKIP() << "expected failure: " << get_buffered_bytes() << " bytes are buffered";
-  }
-}
-
-TEST(KnownOutboxIssue, LastTagSkipsRefusedHighMessage) {
-  const TemporaryDirectory directory;
-  Outbox outbox = Outbox::in_directory(directory.get_path());
-  outbox.max_size = 1_MiB;
-  std::uint64_t tag = 1;
-  {
-    Sender sender = open_sender({.outbox = outbox, .max_message_size = 64_KiB});
-    Connection connection = connect_sender(sender, {get_private_address()});
-    while (connection.send(make_payload(tag, 64_KiB),
-                           {.tag = tag, .sync_timeout = kTestTimeout, .priority = Priority::high},
-                           0s)) {
-      ++tag;
-    }
-    send_message(connection, tag + 1);
-  }
-  Sender sender = open_sender({.outbox = outbox, .max_message_size = 64_KiB});
-  if (connect_sender(sender, {get_private_address()}).get_recovered_state().last_stored_tag >=
-      tag) {
-    GTEST_SKIP() << "expected failure: last_stored_tag covers the refused tag " << tag;
   }
 }
 

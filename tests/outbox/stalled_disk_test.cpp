@@ -119,9 +119,10 @@ class WithdrawnTagTest : public StalledDiskTest {
   }
 
   /// Does what `send` does in Go, Java and asyncio when its timeout ends on a stalled disk.
-  void abort_message(std::uint64_t tag) {
+  void abort_message(std::uint64_t tag, Priority priority = Priority::normal) {
     set_disk_state(DiskState::stalled);
-    const MessageId id = unwrap_result(connection_.try_send(make_payload(tag, 100), {.tag = tag}));
+    const MessageId id = unwrap_result(
+        connection_.try_send(make_payload(tag, 100), {.tag = tag, .priority = priority}));
     EXPECT_THAT(PendingFlush(sender_).withdraw_unstored_message(id),
                 IsError(ErrorCode::timeout, "has not stored"));
     set_disk_state(DiskState::working);
@@ -138,6 +139,15 @@ class WithdrawnTagTest : public StalledDiskTest {
 TEST_F(WithdrawnTagTest, LastTagStaysBelowAnAbortedMessage) {
   abort_message(2);
   send_high_message(3);
+  EXPECT_EQ(restart_sender(), 1U);
+}
+
+TEST_F(WithdrawnTagTest, LastTagStaysBelowAnAbortedHighMessage) {
+  Connection other =
+      unwrap_result(sender_.connect({.name = "other.test", .addresses = {get_private_address()}}));
+  send_message(other, 1000);
+  abort_message(2, Priority::high);
+  send_message(connection_, 3);
   EXPECT_EQ(restart_sender(), 1U);
 }
 

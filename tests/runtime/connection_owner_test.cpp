@@ -97,6 +97,48 @@ class ConnectionOwnerTest : public testing::Test {
   std::vector<ReceiverAddress> members_;
 };
 
+TEST_F(ConnectionOwnerTest, GroupFlagsWhatAClosedDirectConnectionHasFoundMissing) {
+  outbox_name_.clear();
+  run_fixed_group(true);
+  std::filesystem::remove_all(path_);
+  outbox_name_ = "spool";
+  {
+    Sender sender = open_gateway();
+    Connection connection = unwrap_result(connect_member(sender, 1));
+    wait_for_connections(sender);
+    send_tag(connection, {.tag = 30});
+    deliver_messages(sender, 1);
+  }
+  Sender sender = open_gateway();
+  Group group = unwrap_result(connect_group(sender, {0}, 4));
+  // Every message is flagged until all connections have had their first replies.
+  std::uint64_t tag = 100;
+  wait_until([&] {
+    send_tag(group, {.tag = ++tag, .key = 0});
+    return !deliver_messages(sender, 1).at(tag);
+  });
+  send_tag(group, {.tag = 20, .key = 0});
+  EXPECT_TRUE(deliver_messages(sender, 1).at(20));
+}
+
+TEST_F(ConnectionOwnerTest, BackupThatGetsANameIsBehindTheOutboxThatFollowedIt) {
+  outbox_name_.clear();
+  const auto run_gateway = [&](std::uint64_t tag) {
+    Sender sender = open_gateway();
+    send_tag(unwrap_result(connect_member(sender, 0)), {.tag = tag});
+    deliver_messages(sender, 1);
+  };
+  run_gateway(10);
+  const std::filesystem::path backup_path = directory_.get_path() / "backup";
+  std::filesystem::rename(path_, backup_path);
+  run_gateway(20);
+  path_ = backup_path;
+  outbox_name_ = "spool";
+  Sender sender = open_gateway();
+  unwrap_result(connect_member(sender, 0));
+  EXPECT_NO_THROW(wait_for_event(sender, EventKind::outbox_behind));
+}
+
 TEST_F(ConnectionOwnerTest, GroupKeepsTheLastTagOfADirectlyConnectedMember) {
   run_fixed_group(true);
   for (std::uint64_t tag = 100; tag < 102; ++tag) {

@@ -53,6 +53,15 @@ class TagOrderTest : public testing::TestWithParam<std::uint32_t> {
     return tag;
   }
 
+  /// The same for the high priority. A small normal message still finds room.
+  std::uint64_t fill_urgent_lane() {
+    std::uint64_t tag = 1;
+    while (send_tag({.tag = tag, .priority = Priority::high}, kMaxSize, 0s)) {
+      ++tag;
+    }
+    return tag;
+  }
+
   /// Returns once the call blocks higher tags.
   std::future<Result<MessageId>> start_send(std::uint64_t tag) {
     // This replaces the reservation that the last timeout has left to the calling thread.
@@ -164,6 +173,48 @@ TEST_P(TagOrderTest, MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped) {
     EXPECT_THAT(send_tag({.tag = tag + offset}), IsOk()) << offset;
   }
   EXPECT_EQ(restart_sender(), tag + 2);
+}
+
+TEST_P(TagOrderTest, LastTagStaysBelowARefusedHighMessageThatNormalOnesHavePassed) {
+  const std::uint64_t tag = fill_urgent_lane();
+  for (std::uint64_t offset = 1; offset < 4; ++offset) {
+    EXPECT_THAT(send_tag({.tag = tag + offset, .key = offset}), IsOk());
+  }
+  EXPECT_EQ(restart_sender(), tag - 1);
+  for (std::uint64_t offset = 0; offset < 5; ++offset) {
+    EXPECT_EQ(restart_sender(16_MiB), tag + offset - 1);
+    const Priority priority = offset == 0 ? Priority::high : Priority::normal;
+    EXPECT_THAT(send_tag({.tag = tag + offset, .priority = priority}), IsOk());
+  }
+  EXPECT_EQ(restart_sender(), tag + 4);
+}
+
+TEST_P(TagOrderTest, HighMessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped) {
+  const std::uint64_t tag = fill_urgent_lane();
+  EXPECT_THAT(send_tag({.tag = tag + 1}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 4, .key = 1}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag, .priority = Priority::high}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 2, .priority = Priority::high}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 3, .priority = Priority::high}, kMaxSize, std::nullopt),
+              IsError(ErrorCode::would_block, ""));
+  EXPECT_THAT(send_tag({.tag = tag + 5, .key = 2}), IsOk());
+  EXPECT_EQ(restart_sender(), tag + 2);
+}
+
+TEST_P(TagOrderTest, GapsDoNotHoldTheLastTagOnceTheRefusedHighMessageIsStored) {
+  const std::uint64_t tag = fill_urgent_lane();
+  EXPECT_THAT(send_tag({.tag = tag + 10}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag, .priority = Priority::high}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 20}), IsOk());
+  EXPECT_EQ(restart_sender(), tag + 20);
+}
+
+TEST_P(TagOrderTest, LaterHighMessageShowsThatTheRefusedOneWasDropped) {
+  const std::uint64_t tag = fill_urgent_lane();
+  EXPECT_THAT(send_tag({.tag = tag + 1}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 2, .priority = Priority::high}), IsOk());
+  EXPECT_THAT(send_tag({.tag = tag + 3}), IsOk());
+  EXPECT_EQ(restart_sender(), tag + 3);
 }
 
 TEST_P(TagOrderTest, TagThatArrivesAfterAHigherOneIsRefused) {

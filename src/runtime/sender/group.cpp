@@ -54,9 +54,9 @@ Result<GroupLayout> SenderRuntime::connect_group(const GroupOptions& options) no
     return layout;
   }
   if (has_increasing_tags_) {
-    layout->last_stored_tag =
-        RecoveredTags{layout->last_stored_tag, layout->last_high_priority_tag, layout->passed_tag}
-            .find_resume_tag();
+    layout->last_stored_tag = RecoveredTags{layout->last_stored_tag, layout->last_high_priority_tag,
+                                            layout->normal_passed_tag, layout->high_passed_tag}
+                                  .find_resume_tag();
   }
   register_connections(now);
   finish_update(lock);

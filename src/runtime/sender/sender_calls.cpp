@@ -439,14 +439,15 @@ RecoveredState SenderRuntime::get_recovered_state(std::uint32_t connection_index
     state.last_high_priority_tag = std::exchange(state.last_stored_tag, std::nullopt);
   }
   if (has_increasing_tags_) {
-    const auto passed_tag = inspect_core([&](const SenderCore& core) {
-      return core.get_outbox()
-          .get_ledger(lane_index.value_or(connection_index))
-          .get_recovered_passed_tag();
-    });
-    state.last_stored_tag =
-        RecoveredTags{state.last_stored_tag, state.last_high_priority_tag, passed_tag}
-            .find_resume_tag();
+    const auto read_passed_tag = [&](std::uint32_t index) {
+      return inspect_core([&](const SenderCore& core) {
+        return core.get_outbox().get_ledger(index).get_recovered_passed_tag();
+      });
+    };
+    state.last_stored_tag = RecoveredTags{state.last_stored_tag, state.last_high_priority_tag,
+                                          read_passed_tag(connection_index),
+                                          read_passed_tag(lane_index.value_or(connection_index))}
+                                .find_resume_tag();
   }
   return state;
 }

@@ -178,6 +178,10 @@ class SenderRuntime : public ProcessBound {
                                         std::optional<Duration> timeout);
   /// Adds the tags of the connections from `first_index` on to `tags`.
   RecoveredTags collect_recovered_tags(std::uint32_t first_index, RecoveredTags tags = {}) const;
+  /// Gives `tags` to the connections of a series. With `keeps_stored_tags`, it raises and clears
+  /// none.
+  void store_passed_tags(Instant now, std::uint32_t connection_index, const PassedTags& tags,
+                         bool keeps_stored_tags);
   /// Returns `send()`, during which the tag is reserved.
   Result<MessageId> send_in_tag_order(std::uint32_t connection_index, const SendOptions& options,
                                       const std::function<Result<MessageId>()>& send);

@@ -10,12 +10,16 @@ namespace {
 /// Beyond this, the lower half of the offered tags is no longer checked.
 constexpr std::size_t kMaxOfferedRangeCount = 4096;
 
+std::optional<std::uint64_t> limit_tag(std::optional<std::uint64_t> last_tag,
+                                       std::optional<std::uint64_t> passed_tag) {
+  return passed_tag > 0U ? std::min(last_tag, std::optional(*passed_tag - 1)) : last_tag;
+}
+
 }  // namespace
 
 std::optional<std::uint64_t> RecoveredTags::find_resume_tag() const {
-  return std::max(last_normal_tag, passed_tag > 0U
-                                       ? std::min(last_high_tag, std::optional(*passed_tag - 1))
-                                       : last_high_tag);
+  return std::max(limit_tag(last_normal_tag, normal_passed_tag),
+                  limit_tag(last_high_tag, high_passed_tag));
 }
 
 std::uint64_t TagOrder::Series::find_lowest_tag() const {
@@ -23,25 +27,39 @@ std::uint64_t TagOrder::Series::find_lowest_tag() const {
   return lowest != reserved_tags.end() ? *lowest : UINT64_MAX;
 }
 
-void TagOrder::Series::add_refused_tag(std::uint64_t tag) {
+void TagOrder::PriorityTags::add_refused_tag(std::uint64_t tag) {
   if (tag != UINT64_MAX) {
     refused_tags = {refused_tags.begin < refused_tags.end ? std::min(refused_tags.begin, tag) : tag,
                     std::max(refused_tags.end, tag + 1)};
   }
 }
 
-std::optional<std::uint64_t> TagOrder::Series::find_passed_tag() const {
-  if (has_passed_refused_tag()) {
-    return refused_tags.begin;
+void TagOrder::PriorityTags::add_failed_tag(std::uint64_t tag) {
+  add_refused_tag(tag);
+  failed_end = std::max(failed_end, tag + 1);
+}
+
+std::optional<std::uint64_t> TagOrder::Series::find_passed_tag(const PriorityTags& passing,
+                                                               const PriorityTags& passed) const {
+  if (passed.has_refused_tag_below(passing.last_tag)) {
+    return passed.refused_tags.begin;
   }
-  return highest_tag < recovered_tag ? std::optional(highest_tag + 1) : std::nullopt;
+  return highest_tag < passing.recovered_tag ? std::optional(highest_tag + 1) : std::nullopt;
+}
+
+PassedTags TagOrder::Series::update_passed_tags() {
+  const std::optional<std::uint64_t> normal_tag = find_passed_tag(normal, high);
+  return {normal_tag, find_passed_tag(high, normal),
+          std::exchange(had_normal_tag, normal_tag.has_value())};
 }
 
 void TagOrder::add_series(std::size_t end_index, const RecoveredTags& tags) {
   const std::lock_guard lock(mutex_);
   series_.push_back({.end_index = end_index,
                      .highest_tag = tags.find_resume_tag().value_or(0),
-                     .recovered_tag = tags.last_high_tag.value_or(0)});
+                     .normal = {tags.last_normal_tag.value_or(0)},
+                     .high = {tags.last_high_tag.value_or(0)},
+                     .had_normal_tag = true});
 }
 
 Interval TagOrder::get_connection_indexes(std::uint32_t connection_index) {
@@ -100,7 +118,7 @@ Result<bool> TagOrder::reserve_tag(std::uint32_t connection_index, std::uint64_t
     series.reserved_tags.insert(std::ranges::upper_bound(series.reserved_tags, tag), tag);
     return true;
   }
-  if (tag >= series.refused_tags.begin && tag < series.refused_tags.end) {
+  if (series.normal.is_refused(tag) || series.high.is_refused(tag)) {
     add_offered_tag(tag);
   }
   if (tag == series.highest_tag || tag <= unchecked_tag_ || offered_tags_.contains(tag)) {
@@ -156,51 +174,64 @@ bool TagOrder::take_blocked_flag() {
   return std::exchange(has_blocked_call_, false);
 }
 
-void TagOrder::mark_refused(std::uint32_t connection_index, std::uint64_t tag) {
-  const std::lock_guard lock(mutex_);
-  if (Series& series = get_series(connection_index); tag > series.highest_tag) {
-    series.add_refused_tag(tag);
-  }
-}
-
-std::optional<std::uint64_t> TagOrder::mark_withdrawn(std::uint32_t connection_index,
-                                                      std::uint64_t tag) {
+void TagOrder::mark_refused(std::uint32_t connection_index, std::uint64_t tag, Priority priority) {
   if (!is_enabled_) {
-    return std::nullopt;
+    return;
   }
   const std::lock_guard lock(mutex_);
   Series& series = get_series(connection_index);
-  series.add_refused_tag(tag);
-  return series.find_passed_tag();
+  if (PriorityTags& tags = series.get_tags(priority);
+      tag > series.highest_tag || tags.is_refused(tag)) {
+    tags.add_failed_tag(tag);
+  }
 }
 
-std::optional<std::uint64_t> TagOrder::accept_tag(std::uint32_t connection_index, std::uint64_t tag,
-                                                  Priority priority) {
+PassedTags TagOrder::mark_withdrawn(std::uint32_t connection_index, std::uint64_t tag,
+                                    Priority priority) {
   if (!is_enabled_) {
-    return std::nullopt;
+    return {};
   }
   const std::lock_guard lock(mutex_);
   Series& series = get_series(connection_index);
-  // Normal messages come in order, so the application has repeated or dropped the lower ones.
-  Interval& refused = series.refused_tags;
-  if (tag == refused.begin || (tag > refused.begin && priority == Priority::normal)) {
-    refused = tag < refused.end ? Interval{tag + 1, refused.end} : Interval();
+  series.get_tags(priority).add_failed_tag(tag);
+  return series.update_passed_tags();
+}
+
+PassedTags TagOrder::accept_tag(std::uint32_t connection_index, std::uint64_t tag,
+                                Priority priority) {
+  if (!is_enabled_) {
+    return {};
   }
-  if (priority == Priority::high) {
-    series.urgent_tag = std::max(series.urgent_tag, tag);
-    if (refused.begin < std::min(refused.end, tag) && tag - 1 > series.highest_tag) {
-      series.add_refused_tag(tag - 1);
+  const std::lock_guard lock(mutex_);
+  Series& series = get_series(connection_index);
+  PriorityTags& own = series.get_tags(priority);
+  PriorityTags& other = priority == Priority::high ? series.normal : series.high;
+  // Each priority comes in order, so the application has repeated or dropped the lower tags.
+  for (PriorityTags* tags : {&own, &other}) {
+    Interval& refused = tags->refused_tags;
+    if (tag == refused.begin || (tag > refused.begin && tags == &own)) {
+      refused = tag < refused.end ? Interval{tag + 1, refused.end} : Interval();
     }
   }
+  // High messages may be rare, so the gaps of a series must not wait for the next one. Once no call
+  // is left to repeat, a new tag shows that the application holds no more of them.
+  if (tag > series.highest_tag && series.high.failed_end <= series.high.refused_tags.begin) {
+    series.high.refused_tags = {};
+  }
+  own.last_tag = std::max(own.last_tag, tag);
+  if (other.has_refused_tag_below(tag) && tag - 1 > series.highest_tag) {
+    other.add_refused_tag(tag - 1);
+  }
   series.highest_tag = std::max(series.highest_tag, tag);
-  return series.find_passed_tag();
+  return series.update_passed_tags();
 }
 
 void TagOrder::forget_unstored_tags(std::uint64_t stored_tag) {
   const std::lock_guard lock(mutex_);
   for (Series& series : series_) {
     // An unstored message that has passed a refused one may yet be stored.
-    if (!series.has_passed_refused_tag()) {
+    if (!series.normal.has_refused_tag_below(series.high.last_tag) &&
+        !series.high.has_refused_tag_below(series.normal.last_tag)) {
       series.highest_tag = std::min(series.highest_tag, std::max(stored_tag, recovered_tag_));
     }
   }

@@ -9,6 +9,7 @@
 #include "base/interval_set.hpp"
 #include "base/time.hpp"
 #include "pullwire/result.hpp"
+#include "pullwire/types.hpp"
 
 namespace pullwire {
 
@@ -16,11 +17,20 @@ namespace pullwire {
 struct RecoveredTags {
   std::optional<std::uint64_t> last_normal_tag;
   std::optional<std::uint64_t> last_high_tag;
-  /// See StoredPassedTag.
-  std::optional<std::uint64_t> passed_tag;
+  /// The StoredPassedTag of the connection that has each of those.
+  std::optional<std::uint64_t> normal_passed_tag;
+  std::optional<std::uint64_t> high_passed_tag;
 
   /// Returns `last_stored_tag` for increasing tags.
   std::optional<std::uint64_t> find_resume_tag() const;
+};
+
+/// The StoredPassedTag for the connections of each priority in a series.
+struct PassedTags {
+  std::optional<std::uint64_t> normal_tag;
+  std::optional<std::uint64_t> high_tag;
+  /// Whether a normal connection may have had one until now.
+  bool had_normal_tag = false;
 };
 
 /// A *series* is the tags of one connection or group, in both priorities. A tag is *new* if it is
@@ -28,8 +38,8 @@ struct RecoveredTags {
 ///
 /// - A new tag waits while a call with a lower new tag is waiting.
 /// - A tag that is not new is refused, unless it may be a resubmission or a retry.
-/// - If a high message passes a normal tag whose call has failed, the outbox records that tag.
-///   The tags that it skips may be normal messages that the application holds behind that one.
+/// - If a message passes a tag of the other priority whose call has failed, the outbox records that
+///   tag. The tags that it skips may be messages that the application holds behind that one.
 ///
 /// Thread-safe. Each method takes the index of any connection that `add_series` has covered.
 class TagOrder {
@@ -60,37 +70,53 @@ class TagOrder {
   /// Returns whether `find_blocking_tag` has found one since the previous call.
   bool take_blocked_flag();
 
-  /// Notes that a normal message has found no room, and that the application may repeat it.
-  void mark_refused(std::uint32_t connection_index, std::uint64_t tag);
-  /// The same for one that has been accepted. Returns the series' StoredPassedTag.
-  std::optional<std::uint64_t> mark_withdrawn(std::uint32_t connection_index, std::uint64_t tag);
-  /// Returns the series' StoredPassedTag from this message on.
-  std::optional<std::uint64_t> accept_tag(std::uint32_t connection_index, std::uint64_t tag,
-                                          Priority priority);
+  /// Notes that a message has found no room, and that the application may repeat it.
+  void mark_refused(std::uint32_t connection_index, std::uint64_t tag, Priority priority);
+  /// The same for one that has been accepted.
+  PassedTags mark_withdrawn(std::uint32_t connection_index, std::uint64_t tag, Priority priority);
+  /// Returns the series' passed tags from this message on.
+  PassedTags accept_tag(std::uint32_t connection_index, std::uint64_t tag, Priority priority);
   /// Makes the tags above `stored_tag` new again, because the message of one has been withdrawn.
   void forget_unstored_tags(std::uint64_t stored_tag);
 
  private:
+  /// The tags of one priority in a series.
+  struct PriorityTags {
+    /// The highest stored tag of earlier starts, which exceeds `highest_tag` after a passed tag.
+    std::uint64_t recovered_tag = 0;
+    /// The highest accepted one, including `recovered_tag`.
+    std::uint64_t last_tag = recovered_tag;
+    /// Covers the refused, withdrawn and held tags that the application may still send.
+    Interval refused_tags;
+    /// One past the highest of those that a call has had.
+    std::uint64_t failed_end = 0;
+
+    void add_refused_tag(std::uint64_t tag);
+    void add_failed_tag(std::uint64_t tag);
+    bool is_refused(std::uint64_t tag) const {
+      return tag >= refused_tags.begin && tag < refused_tags.end;
+    }
+    bool has_refused_tag_below(std::uint64_t tag) const {
+      return refused_tags.begin < std::min(refused_tags.end, tag);
+    }
+  };
   struct Series {
     /// One past its last connection.
     std::size_t end_index = 0;
     std::uint64_t highest_tag = 0;
-    /// The highest stored tag of earlier starts, which exceeds `highest_tag` after a passed tag.
-    std::uint64_t recovered_tag = 0;
-    /// The highest tag with Priority::high, including `recovered_tag`.
-    std::uint64_t urgent_tag = recovered_tag;
+    PriorityTags normal;
+    PriorityTags high;
+    /// As in PassedTags.
+    bool had_normal_tag = false;
     /// Sorted.
     std::vector<std::uint64_t> reserved_tags;
-    /// Covers the refused, withdrawn and held normal tags that the application may still send.
-    Interval refused_tags;
 
+    PriorityTags& get_tags(Priority priority) { return priority == Priority::high ? high : normal; }
     /// Returns the lowest reserved tag that is still new, or UINT64_MAX.
     std::uint64_t find_lowest_tag() const;
-    void add_refused_tag(std::uint64_t tag);
-    bool has_passed_refused_tag() const {
-      return refused_tags.begin < std::min(refused_tags.end, urgent_tag);
-    }
-    std::optional<std::uint64_t> find_passed_tag() const;
+    std::optional<std::uint64_t> find_passed_tag(const PriorityTags& passing,
+                                                 const PriorityTags& passed) const;
+    PassedTags update_passed_tags();
   };
   struct RetainedTag {
     std::uint32_t connection_index = 0;

@@ -35,11 +35,12 @@ RecoveredTags SenderRuntime::collect_recovered_tags(std::uint32_t first_index,
   for (std::uint32_t index = first_index; index < core_.count_connections(); ++index) {
     const MessageLedger& ledger = core_.get_outbox().get_ledger(index);
     const std::optional<std::uint64_t> tag = ledger.get_recovered_state().last_stored_tag;
-    if (ledger.get_priority() == Priority::normal) {
-      tags.last_normal_tag = std::max(tags.last_normal_tag, tag);
-    } else if (tag >= tags.last_high_tag) {
+    if (ledger.get_priority() == Priority::normal && tag >= tags.last_normal_tag) {
+      tags.last_normal_tag = tag;
+      tags.normal_passed_tag = ledger.get_recovered_passed_tag();
+    } else if (ledger.get_priority() == Priority::high && tag >= tags.last_high_tag) {
       tags.last_high_tag = tag;
-      tags.passed_tag = ledger.get_recovered_passed_tag();
+      tags.high_passed_tag = ledger.get_recovered_passed_tag();
     }
   }
   return tags;
@@ -49,24 +50,25 @@ Result<MessageId> SenderRuntime::send_in_tag_order(std::uint32_t connection_inde
                                                    const SendOptions& options,
                                                    const std::function<Result<MessageId>()>& send) {
   const Result<bool> is_reserved = tag_order_.reserve_tag(connection_index, options.tag);
-  if (!is_reserved || !*is_reserved) {
-    return is_reserved ? send() : is_reserved.error();
+  if (!is_reserved) {
+    return is_reserved.error();
   }
   Result<MessageId> id = MessageId();
   try {
     id = send();
   } catch (const std::bad_alloc&) {
-    release_tag(connection_index, options.tag);
+    if (*is_reserved) {
+      release_tag(connection_index, options.tag);
+    }
     throw;
   }
   const bool has_timed_out = !id && id.error().code == ErrorCode::timeout;
-  if (options.priority == Priority::normal &&
-      (has_timed_out || (!id && id.error().code == ErrorCode::would_block))) {
-    tag_order_.mark_refused(connection_index, options.tag);
+  if (has_timed_out || (!id && id.error().code == ErrorCode::would_block)) {
+    tag_order_.mark_refused(connection_index, options.tag, options.priority);
   }
-  if (has_timed_out) {
+  if (*is_reserved && has_timed_out) {
     retain_tag(connection_index, options.tag);
-  } else {
+  } else if (*is_reserved) {
     release_tag(connection_index, options.tag);
   }
   return id;
@@ -114,24 +116,54 @@ Status SenderRuntime::wait_for_lower_tags(Lock& lock, const Destination& destina
   return {};
 }
 
+void SenderRuntime::store_passed_tags(Instant now, std::uint32_t connection_index,
+                                      const PassedTags& tags, bool keeps_stored_tags) {
+  const auto store_tag = [&](std::uint64_t index, std::optional<std::uint64_t> tag) {
+    MessageLedger& ledger = core_.get_outbox().get_ledger(static_cast<std::uint32_t>(index));
+    if (!keeps_stored_tags ||
+        ledger.get_passed_tag().value_or(UINT64_MAX) > tag.value_or(UINT64_MAX)) {
+      ledger.store_passed_tag(now, tag);
+    }
+  };
+  if (const auto lane_index = core_.find_urgent_lane(connection_index)) {
+    store_tag(*lane_index, tags.high_tag);
+  }
+  if (tags.normal_tag || tags.had_normal_tag) {
+    const auto [begin, end] = tag_order_.get_connection_indexes(connection_index);
+    for (std::uint64_t index = begin; index < end; ++index) {
+      if (connections_[index].priority == Priority::normal) {
+        store_tag(index, tags.normal_tag);
+      }
+    }
+  }
+}
+
 void SenderRuntime::withdraw_tag(std::uint32_t connection_index, std::uint64_t tag) {
   OutboxScheduler& outbox = core_.get_outbox();
-  const Interval series_indexes = tag_order_.get_connection_indexes(connection_index);
+  const Priority priority = connections_[connection_index].priority;
+  // An urgent lane that was opened by its first message is outside the indexes of its series.
+  std::uint32_t origin_index = connection_index;
+  for (std::uint32_t index = 0; index < connections_.size(); ++index) {
+    if (connections_[index].priority == Priority::normal &&
+        core_.find_urgent_lane(index) == connection_index) {
+      origin_index = index;
+    }
+  }
+  const Interval series_indexes = tag_order_.get_connection_indexes(origin_index);
   std::uint64_t stored_tag = 0;
-  std::uint64_t stored_normal_tag = 0;
+  std::uint64_t stored_own_tag = 0;
   for (std::uint32_t index = 0; index < connections_.size(); ++index) {
     const std::uint64_t last_tag = outbox.get_ledger(index).get_last_stored_tag().value_or(0);
     stored_tag = std::max(stored_tag, last_tag);
-    if (connections_[index].priority == Priority::normal && index >= series_indexes.begin &&
-        index < series_indexes.end) {
-      stored_normal_tag = std::max(stored_normal_tag, last_tag);
+    if (index == connection_index ||
+        (connections_[index].priority == priority && index >= series_indexes.begin &&
+         index < series_indexes.end)) {
+      stored_own_tag = std::max(stored_own_tag, last_tag);
     }
   }
-  if (connections_[connection_index].priority == Priority::normal && tag > stored_normal_tag) {
-    const auto passed_tag = tag_order_.mark_withdrawn(connection_index, tag);
-    if (const auto lane_index = core_.find_urgent_lane(connection_index)) {
-      outbox.get_ledger(*lane_index).store_passed_tag(read_clock(), passed_tag);
-    }
+  if (tag > stored_own_tag) {
+    store_passed_tags(read_clock(), origin_index,
+                      tag_order_.mark_withdrawn(origin_index, tag, priority), false);
   }
   tag_order_.forget_unstored_tags(stored_tag);
 }
@@ -154,20 +186,13 @@ void SenderRuntime::wake_blocked_tags() {
 Result<MessageId> SenderRuntime::accept_message(Instant now, const Destination& destination,
                                                 SharedPayload payload, const SendOptions& options,
                                                 std::uint32_t saved_size) {
-  const auto passed_tag =
+  const PassedTags passed_tags =
       tag_order_.accept_tag(destination.origin_index, options.tag, options.priority);
-  const auto lane_index = core_.find_urgent_lane(destination.origin_index);
-  MessageLedger* lane = lane_index ? &core_.get_outbox().get_ledger(*lane_index) : nullptr;
-  // A crash may keep any prefix of the records, so the tag is set early, and raised or cleared
-  // late.
-  if (lane != nullptr && !lane->get_passed_tag()) {
-    lane->store_passed_tag(now, passed_tag);
-  }
+  // A crash may keep any prefix of the records, so a tag is set early, and raised or cleared late.
+  store_passed_tags(now, destination.origin_index, passed_tags, true);
   auto id = core_.submit_message(now, destination.connection_index, std::move(payload), options,
                                  saved_size);
-  if (lane != nullptr) {
-    lane->store_passed_tag(now, passed_tag);
-  }
+  store_passed_tags(now, destination.origin_index, passed_tags, false);
   wake_blocked_tags();
   return id;
 }

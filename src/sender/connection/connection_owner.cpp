@@ -44,11 +44,11 @@ Error make_diagnostic_error(const GroupConfig& config, const std::string& name) 
 
 /// `source` is a StoredConnection or a FormerGroup of the connection `name`.
 void add_last_tag(const std::string& name, const auto& source, GroupPlan& plan) {
-  if (get_connection_priority(name) == Priority::normal) {
-    plan.last_stored_tag = std::max(plan.last_stored_tag, source.last_stored_tag);
-  } else if (source.last_stored_tag >= plan.last_high_priority_tag) {
-    plan.last_high_priority_tag = source.last_stored_tag;
-    plan.passed_tag = source.passed_tag;
+  const bool is_normal = get_connection_priority(name) == Priority::normal;
+  auto& last_tag = is_normal ? plan.last_stored_tag : plan.last_high_priority_tag;
+  if (source.last_stored_tag >= last_tag) {
+    last_tag = source.last_stored_tag;
+    (is_normal ? plan.normal_passed_tag : plan.high_passed_tag) = source.passed_tag;
   }
 }
 

@@ -36,8 +36,9 @@ struct GroupPlan {
   /// Of all messages that the group's present and former connections have stored for it.
   std::optional<std::uint64_t> last_stored_tag;
   std::optional<std::uint64_t> last_high_priority_tag;
-  /// The StoredPassedTag of the connection that has `last_high_priority_tag`.
-  std::optional<std::uint64_t> passed_tag;
+  /// The StoredPassedTag of the connection that has each of those.
+  std::optional<std::uint64_t> normal_passed_tag;
+  std::optional<std::uint64_t> high_passed_tag;
 };
 
 /// Returns whether a group with `config` takes the connection `name` from any earlier owner.

@@ -96,9 +96,9 @@ struct StoredLastTag {
   std::optional<std::uint64_t> tag;
 };
 
-/// Of an urgent lane: the lowest tag that its messages have passed while a normal message with that
-/// tag had been refused, so that the application may still have to send it. Replaces the previous
-/// one.
+/// The lowest tag that the messages of this connection's priority have passed while a message of
+/// the other priority with that tag had been refused, so that the application may still have to
+/// send it. Replaces the previous one.
 struct StoredPassedTag {
   std::optional<std::uint64_t> tag;
 };
@@ -248,7 +248,7 @@ struct Withdrawal {
   std::optional<std::uint64_t> last_stored_tag;
   /// As in StoredMessage. It is equal for all withdrawals of one sender.
   bool keeps_higher_tag = true;
-  /// Of an urgent lane. The commit that is in doubt may have cleared its StoredPassedTag.
+  /// The commit that is in doubt may have cleared its StoredPassedTag.
   std::optional<std::uint64_t> passed_tag;
 };
 
