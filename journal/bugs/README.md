@@ -244,6 +244,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A moved outbox lost its backlog in a power loss, although it was open](moved-outbox-loses-segments.md) | `UnsyncedCopySurvivesAPowerLossOnceItIsOpen` |
 | [A second abort of an unstored message answered that it was stored](repeated-abort-reports-stored.md) | `StalledDiskTest.RepeatedAbortHasTheSameResult` |
 | [After a timed-out `send` and a kill, `last_stored_tag` named an older batch](withdrawal-gives-older-last-tag.md) | `OutboxOpeningTest.WithdrawalLeavesTheLatestOrTheHighestOfTheOtherTags` |
+| [`last_stored_tag` skipped a refused high message](last-tag-skips-refused-high-message.md) | `TagOrderTest.LastTagStaysBelowARefusedHighMessageThatNormalOnesHavePassed` |
 | [`last_stored_tag` skipped a message that was held back or withdrawn](last-tag-skips-held-or-withdrawn-send.md) | `TagOrderTest.MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped` |
 
 ## Paths and congestion
@@ -403,6 +404,10 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [An acknowledgement erased a report that the handler had not got](acknowledgement-covers-unhandled-report.md) | `ConsumerReportTest` |
 | [Thousands of applied batches ended as `unknown` after a gateway's kill](applied-batches-end-as-unknown.md) | `FingerprintBoundTest.DigestProvesTheVerdictsBeyondTheBoundOfAReply` |
 | [The manual's recipes lost or repeated money](manual-loses-money.md) | `test_payment_procedures.py` |
+| [An attach that the outbox never stored gave `not_delivered`](unwritten-attach.md) | `MixedReceiversTest.NontransactionalOwnerGetsNoMessageBeforeTheOutboxHasRecordedIt` |
+| [Withdrawals ended as `unknown` although the store was intact](needless-unknown-withdrawals.md) | `ReceiptCoverageTest`, `MixedReceiversTest.RestoredOutboxKeepsTheProof` |
+| [A tag probe missed what its connection had found](tag-probe-forgets-missing-tag.md) | `ConnectionOwnerTest.GroupFlagsWhatAClosedDirectConnectionHasFoundMissing` |
+| [A backup that got a name had no `outbox_behind`](named-backup-not-behind.md) | `ConnectionOwnerTest.BackupThatGetsANameIsBehindTheOutboxThatFollowedIt` |
 | [A new or restored store gave `not_delivered` for a message that had taken effect](missing-receipt-in-another-store.md) | `MixedReceiversTest` |
 | [Giving an outbox a name made committed messages `unknown`](naming-an-outbox-gives-unknown.md) | `ReceiptLog.AnOutboxThatGetsANameHasTheFingerprintOfAClaimDuringItsAttach` |
 | [A group did not flag the resubmission of a recovered message](recovered-tag-unflagged.md) | `ConnectionOwnerTest.TagOfARecoveredMessageIsFlaggedOnAnotherConnection` |

@@ -20,4 +20,4 @@ Holding the last tag down would make a program that drops one high message repea
 
 The same doubt makes a program that drops a normal message repeat its later high ones, which release 0.3.0 did not. The changelog has the upgrade step.
 
-**Tests.** `TagOrderTest.MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped` and `WithdrawnTagTest`. `LastTagSkipsRefusedHighMessage` is expected to fail.
+**Tests.** `TagOrderTest.MessagesHeldBehindARefusedOneAreAcceptedAndNotSkipped` and `WithdrawnTagTest`. The refused high message was [fixed later](last-tag-skips-refused-high-message.md).

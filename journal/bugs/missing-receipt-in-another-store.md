@@ -22,10 +22,10 @@ A flagged withdrawal then ends as `unknown` until the sender's next start. The s
 or with a start that was killed before it had synced its attach state or a message (seed 991001285). Such a start leaves the same disk as no start, so its attach looks like a copy's. Waiting for that sync would stop the drain of a full disk.
 `ReleasedGroupTest` now expects `unknown` for the withdrawn messages of a 0.2.0 store.
 
-**What remains.** An independent tester (a model) of the outcomes showed three cases.
+**What remains.** An independent tester (a model) of the outcomes showed three cases. The [first](unwritten-attach.md) and the [other two](needless-unknown-withdrawals.md) were fixed later, and the list of attaches is gone.
 
 - A gateway with a failing disk transmits to a receiver without transactions, and is killed. A restore removes that attach from the store too, and 8 of 8 messages that the application had taken ended as `not_delivered`.
-  Only a wait for the outbox's sync avoids that, and it would stop the drain of a failing disk. `UnwrittenAttachGivesNotDelivered` is expected to fail.
+  Only a wait for the outbox's sync avoids that, and it would stop the drain of a failing disk.
 - A gateway of release 0.3.0 lists no attaches, so each reply that it misses looks like a restore. In 6 of 7 runs with kills and network faults, 32 to 2,675 withdrawals ended as `unknown`. Upgraded gateways had none in 11 runs.
 - A dead start's attach can commit after that of a later start, which its list cannot name (seed 731001376). The oracle has no exemption for it.
 

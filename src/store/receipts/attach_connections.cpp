@@ -953,9 +953,10 @@ std::vector<StreamPosition> list_positions(const ConnectionKey& key, const Attac
     return row.outbox_name.empty() || row.outbox_name == key.outbox_name;
   };
   std::vector<CachedStream> streams = rows.other_streams;
-  streams.insert(streams.end(), rows.unnamed_streams.begin(), rows.unnamed_streams.end());
   std::ranges::stable_sort(streams, std::greater(), &CachedStream::get_index);
   streams.resize(std::min(streams.size(), kLatestStreamCount));
+  // These must not displace a stream that the later attaches under the name will show.
+  streams.insert(streams.end(), rows.unnamed_streams.begin(), rows.unnamed_streams.end());
   streams.insert(streams.end(), rows.listed_streams.begin(), rows.listed_streams.end());
   std::ranges::stable_sort(streams, {}, [](const CachedStream& stream) {
     return stream.find_row() != nullptr ? stream.find_row()->get_position_index() : 0;
