@@ -20,6 +20,8 @@ struct LinkObservation {
   /// Datagrams of any kind.
   std::uint64_t read_packet_count = 0;
   std::uint64_t sent_packet_count = 0;
+  /// The part of `read_packet_count` that spends credit.
+  std::uint64_t data_packet_count = 0;
   /// The CPU time of the shard's thread, and the part of it that sent packets.
   Duration cpu_time{};
   Duration send_time{};

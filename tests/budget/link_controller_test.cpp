@@ -16,6 +16,7 @@ constexpr double kCapacity = 100e6;
 constexpr Duration kStep = 1ms;
 constexpr Duration kRoundTripTime = 20ms;
 constexpr std::size_t kSenderCount = 20;
+constexpr double kPacketSize = 1500;
 
 /// A receiver whose grants arrive one round trip after it issues them.
 struct FluidReceiver {
@@ -69,7 +70,7 @@ class LinkControllerTest : public testing::Test {
         receiver.queue_bytes += share * bytes;
         const double own_bytes = served_fraction * receiver.queue_bytes;
         receiver.queue_bytes -= own_bytes + share * overflow_bytes;
-        step_receiver(receiver, own_bytes, share * overflow_bytes);
+        step_receiver(receiver, own_bytes, share * overflow_bytes, served_bytes);
       }
     }
     double delivered_bytes = 0;
@@ -92,11 +93,16 @@ class LinkControllerTest : public testing::Test {
   std::deque<FluidReceiver> receivers_;
 
  private:
-  void step_receiver(FluidReceiver& receiver, double served_bytes, double dropped_bytes) {
+  void step_receiver(FluidReceiver& receiver, double served_bytes, double dropped_bytes,
+                     double total_served_bytes) {
     const Duration queue_delay = from_seconds(queue_bytes_ / capacity_);
     LinkObservation observation{.first_arrival_time = now_ - kStep,
                                 .last_arrival_time = now_,
                                 .min_socket_wait = is_socket_queue_ ? queue_delay : 0s};
+    // Other traffic in a socket is packets that spend no credit.
+    observation.data_packet_count = static_cast<std::uint64_t>(served_bytes / kPacketSize);
+    observation.read_packet_count = static_cast<std::uint64_t>(
+        (is_socket_queue_ ? total_served_bytes : served_bytes) / kPacketSize);
     for (std::size_t index = 0; index < kSenderCount; ++index) {
       const double loss = index < affected_count_ ? path_loss_ : 0;
       const auto arrived = static_cast<std::uint64_t>(served_bytes * (1 - loss) / kSenderCount);
@@ -288,6 +294,38 @@ TEST_F(LinkControllerTest, SocketWaitLowersTheRateUntilTheOverloadEnds) {
   receiver.demand = kCapacity / 10;
   run_for(2s);
   EXPECT_EQ(receiver.controller.get_rate(), 8_gbit);
+}
+
+TEST_F(LinkControllerTest, SocketWaitThatOtherPacketsCauseDoesNotStarveData) {
+  const FluidReceiver& receiver = add_receiver(kTrueRate);
+  is_socket_queue_ = true;
+  buffer_bytes_ = kCapacity * 0.2;
+  run_for(1s);
+  foreign_rate_ = [](double) { return kCapacity; };
+  double min_rate = kCapacity;
+  for (int step = 0; step < 500; ++step) {
+    run_for(10ms);
+    min_rate = std::min(min_rate, receiver.controller.get_rate());
+  }
+  EXPECT_GT(min_rate, kCapacity / 10);
+  EXPECT_GT(run_for(5s).utilization, 0.15);
+  foreign_rate_ = [](double) { return 0; };
+  run_for(1s);
+  const Result result = run_for(1s);
+  EXPECT_GT(result.utilization, 0.9);
+  EXPECT_LT(result.loss, 0.001);
+}
+
+TEST_F(LinkControllerTest, SocketDoesNotOverflowWhenTheThreadsSlowDown) {
+  add_receiver(kTrueRate);
+  is_socket_queue_ = true;
+  buffer_bytes_ = kCapacity * 0.05;
+  run_for(1s);
+  capacity_ = kCapacity / 10;
+  run_for(1s);
+  const Result result = run_for(5s);
+  EXPECT_GT(result.utilization, 0.09);
+  EXPECT_LT(result.loss, 0.001);
 }
 
 TEST_F(LinkControllerTest, OneBacklogInTheSocketsIsForgottenAtOnce) {
