@@ -149,6 +149,8 @@ void AdmissionQueue::admit_starved_requests(std::vector<Admission>& admissions) 
 
 AdmissionQueue::Blockage AdmissionQueue::admit_requests(double link_rate,
                                                         std::vector<Admission>& admissions) {
+  recovery_.update_state(memory_.get_update_time(), accounts_);
+  memory_.set_mean_backlog(recovery_.get_mean_backlog());
   // Not before the revoked transfers have finished, so that none is revoked twice.
   if (queues_[TransferClass::slow].empty() &&
       memory_.get_pools().get_bytes(TransferClass::slow) == 0) {

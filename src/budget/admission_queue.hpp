@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "budget/account.hpp"
+#include "budget/admission_recovery.hpp"
 #include "budget/memory_ledger.hpp"
 
 namespace pullwire {
@@ -87,6 +88,7 @@ class AdmissionQueue {
 
   const AccountTable& accounts_;
   MemoryLedger& memory_;
+  AdmissionRecovery recovery_;
   TransferClassArray<Queue> queues_;
   std::vector<Position> positions_;
   /// The number of queued requests, by partition index.

@@ -5,8 +5,20 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "pullwire/types.hpp"
 
 namespace pullwire {
+
+/// An outage of 1 s at 80% of the link drains in this time.
+inline constexpr Duration kMaxRecoveryTime = 4s;
+/// Bounds the factor by which a recovery raises a sender's share.
+inline constexpr double kMaxRecoveryFactor = 32;
+/// Bounds the effect of one sender on the mean backlog.
+inline constexpr std::uint64_t kMaxCountedBacklog = 64_MiB;
+
+/// Returns whether `name_count` waiting sender names, among `session_count` open sessions, are
+/// enough to start a recovery, or to continue one that `has_started`.
+bool is_recovery_quorum(double name_count, std::size_t session_count, bool has_started);
 
 /// After an outage, each sender's backlog is in proportion to its rate. Shares in proportion to the
 /// backlogs then send the oldest data first, without any sender's word on the age of its data.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "budget/backlog_recovery.hpp"
 #include "pullwire/types.hpp"
 
 namespace pullwire {
@@ -13,8 +14,6 @@ namespace {
 constexpr double kMaxLeadBytes = 8_MiB;
 /// The part of the link that is guaranteed to the backlog class.
 constexpr double kBacklogShare = 0.125;
-/// Bounds the effect of one sender on the mean backlog.
-constexpr std::uint64_t kMaxCountedBacklog = 64_MiB;
 
 /// Returns the request's part of `get_common_backlog`.
 std::uint64_t get_common_bytes(const FairQueue::Request& request) {

@@ -1,5 +1,7 @@
 #include "budget/memory_ledger.hpp"
 
+#include "budget/backlog_recovery.hpp"
+
 namespace pullwire {
 namespace {
 
@@ -11,6 +13,8 @@ constexpr Duration kLagTime = 100ms;
 constexpr Duration kTargetBacklog = 250ms;
 /// Up to kMaxSmallTransferSize, it is given this much, which covers a distant sender's round trips.
 constexpr Duration kSmallTargetBacklog = 1500ms;
+/// A recovery enlarges a turn to at most this much of the application's work.
+constexpr Duration kMaxTurnTime = kTargetBacklog / 4;
 constexpr Duration kMinFetchPeriod = 1s;
 /// The queue of an application that takes large batches rarely holds this many of them.
 constexpr std::uint64_t kMinQueuedBatchCount = 3;
@@ -34,6 +38,17 @@ std::uint64_t MemoryLedger::get_working_size() const {
 bool MemoryLedger::has_spare_memory() const {
   return !is_paused_ && !is_lagging_ && has_pool_room({max_charge_, TransferClass::fast}) &&
          reserved_ + max_charge_ < std::min(get_working_size(), resident_limit_.load());
+}
+
+double MemoryLedger::get_turn_factor(std::uint64_t pending_bytes) const {
+  const auto mean_backlog = static_cast<double>(mean_backlog_.load(std::memory_order_relaxed));
+  if (mean_backlog == 0) {
+    return 1;
+  }
+  const auto backlog = static_cast<double>(std::min(pending_bytes, kMaxCountedBacklog));
+  return std::clamp(
+      std::min(backlog / mean_backlog, steady_rate_ * to_seconds(kMaxTurnTime) / kTurnBytes), 1.0,
+      kMaxRecoveryFactor);
 }
 
 bool MemoryLedger::try_reserve(std::uint64_t bytes, std::uint64_t headroom) {

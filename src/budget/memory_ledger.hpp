@@ -159,6 +159,14 @@ class MemoryLedger {
   std::uint64_t get_turn_cost(std::uint64_t charge) const {
     return std::max(charge, min_turn_cost_.load(std::memory_order_relaxed));
   }
+  /// Returns the time of the latest measurement by `update_consumption`.
+  Instant get_update_time() const { return update_time_; }
+  /// See AdmissionRecovery::get_mean_backlog.
+  void set_mean_backlog(std::uint64_t bytes) {
+    mean_backlog_.store(bytes, std::memory_order_relaxed);
+  }
+  /// Returns the factor on the turn of a session with `pending_bytes`. It is 1 outside a recovery.
+  double get_turn_factor(std::uint64_t pending_bytes) const;
   /// Notes a sender name that holds no memory and waits for some.
   void report_excluded_sender(Instant now) { exclusion_time_ = now; }
   Instant get_exclusion_time() const { return exclusion_time_; }
@@ -247,6 +255,7 @@ class MemoryLedger {
   std::atomic<bool> was_queue_empty_ = true;
   std::atomic<std::uint64_t> queue_target_ = kUnmeasuredBytes;
   std::atomic<std::uint64_t> min_turn_cost_ = 0;
+  std::atomic<std::uint64_t> mean_backlog_ = 0;
   std::atomic<double> steady_rate_ = 0;
   std::atomic<Instant> exclusion_time_ = Instant::min();
   std::atomic<Instant> outage_backlog_end_time_ = Instant::min();

@@ -39,6 +39,8 @@ class Admission {
   bool is_window_outdated() const;
   /// Returns whether it needs a turn that has not been requested from the budget.
   bool needs_request() const;
+  /// Returns whether a listed message waits for memory that other senders compete for.
+  bool is_waiting() const { return !waiting_sizes_.empty() && !is_suspended(); }
 
   void handle_status(const StatusFrame& status, std::uint64_t window_epoch);
   /// Ignores entries at or above `end_sequence`.
@@ -50,8 +52,8 @@ class Admission {
   bool admit_complete_message(std::uint64_t sequence, const FencedMessages::Message& message);
 
   /// Returns what to request from the budget, which may be empty. `receive_time`, here and below,
-  /// is that of the session's latest packet.
-  MemoryRequest take_request(Instant now, Instant receive_time);
+  /// is that of the session's latest packet. `turn_factor` multiplies the size of a turn.
+  MemoryRequest take_request(Instant now, Instant receive_time, double turn_factor);
   /// Admits waiting messages against what the budget reserved; returns their total size.
   std::uint64_t apply_grant(Instant now, Instant receive_time, const MemoryRequest& grant);
 

@@ -93,12 +93,13 @@ Status ConnectionTable::handle_status(Instant now, const StatusFrame& session_st
   return {};
 }
 
-MemoryRequest ConnectionTable::take_memory_request(Instant now, Instant receive_time) {
+MemoryRequest ConnectionTable::take_memory_request(Instant now, Instant receive_time,
+                                                   double turn_factor) {
   if (has_open_request_) {
-    return requester_->get_admission().take_request(now, receive_time);
+    return requester_->get_admission().take_request(now, receive_time, turn_factor);
   }
   for (const Priority priority : request_share_.get_order()) {
-    if (const MemoryRequest request = take_class_request(now, receive_time, priority);
+    if (const MemoryRequest request = take_class_request(now, receive_time, turn_factor, priority);
         request.bytes != 0) {
       request_share_.count_turn(priority);
       return request;
@@ -108,13 +109,13 @@ MemoryRequest ConnectionTable::take_memory_request(Instant now, Instant receive_
 }
 
 MemoryRequest ConnectionTable::take_class_request(Instant now, Instant receive_time,
-                                                  Priority priority) {
+                                                  double turn_factor, Priority priority) {
   std::size_t& next_index = next_request_indexes_.at(static_cast<std::size_t>(priority));
   for (std::size_t offset = 0; offset < connections_.size(); ++offset) {
     const std::size_t index = (next_index + offset) % connections_.size();
     Admission& admission = connections_[index]->get_admission();
     const MemoryRequest request = admission.get_priority() == priority
-                                      ? admission.take_request(now, receive_time)
+                                      ? admission.take_request(now, receive_time, turn_factor)
                                       : MemoryRequest();
     if (request.bytes != 0) {
       requester_ = connections_[index].get();

@@ -32,7 +32,7 @@ class ConnectionTable {
 
   /// An account has one memory request at a time, so the connections take turns, and the urgent
   /// lanes go first. `receive_time` is that of the session's latest packet.
-  MemoryRequest take_memory_request(Instant now, Instant receive_time);
+  MemoryRequest take_memory_request(Instant now, Instant receive_time, double turn_factor);
   /// Returns the total size of the admitted messages.
   std::uint64_t apply_memory_grant(Instant now, Instant receive_time, const MemoryRequest& grant,
                                    MemoryLedger& memory);
@@ -60,7 +60,8 @@ class ConnectionTable {
 
   void remove_connection(Instant now, ReceiverConnection& connection, const Error& error);
   /// Returns the request of the next connection with `priority` that has one.
-  MemoryRequest take_class_request(Instant now, Instant receive_time, Priority priority);
+  MemoryRequest take_class_request(Instant now, Instant receive_time, double turn_factor,
+                                   Priority priority);
   /// `index` counts the attached connections, then the detached ones. Returns false if `writer` has
   /// no room for it.
   bool write_connection(Instant now, std::size_t index, ByteWriter& writer,

@@ -32,6 +32,8 @@ class ReceiverConnection {
     return reassembly_.find_oldest_partial();
   }
   bool has_gap_before(std::uint64_t sequence) const { return reassembly_.has_gap_before(sequence); }
+  /// See Demand::pending_bytes.
+  std::uint64_t get_pending_bytes() const { return status_.backlog.byte_count; }
   bool has_durable_outbox() const { return has_durable_outbox_; }
   std::uint64_t get_admitted_sequence() const { return reassembly_.get_admitted_sequence(); }
   std::uint64_t get_received_bytes() const { return reassembly_.get_received_bytes(); }

@@ -377,7 +377,13 @@ AccountUpdate ReceiverSession::make_update(Instant now) {
     oldest_size = std::max(oldest_size, connection->get_oldest_size());
   }
   AccountUpdate update = credit_.make_update(now, active_count, cap_share_count, oldest_size);
-  update.memory_request = connections_.take_memory_request(now, receive_time_);
+  Demand& demand = update.demand;
+  for (const auto& connection : connections_) {
+    demand.pending_bytes += connection->get_pending_bytes();
+    demand.waits_for_memory |= connection->get_admission().is_waiting();
+  }
+  update.memory_request = connections_.take_memory_request(
+      now, receive_time_, context_.memory.get_turn_factor(demand.pending_bytes));
   return update;
 }
 
