@@ -41,6 +41,8 @@ struct AttachState {
   std::optional<std::pair<UniqueId, Instant>> contest;
   /// The state that preceded the latest read of the connection's row, if that had no mark.
   std::optional<ContestState> uncontested_state;
+  /// The `CheckOperation::stored_ranges` of the latest comparison.
+  std::vector<StreamRange> compared_ranges;
   /// Whether an attach of the connection waits or is at the store.
   bool is_pending = false;
   /// The ownership before this one, if only a clean restart of the store has ended it.

@@ -22,6 +22,10 @@ std::vector<StreamRange> list_stored_ranges(const ConnectionRecord& record) {
   return ranges;
 }
 
+bool is_same_range(const StreamRange& left, const StreamRange& right) {
+  return left.stream_id == right.stream_id && left.sequences == right.sequences;
+}
+
 void apply_check(Instant now, Instant start_time, ConnectionRecord& record,
                  const CheckResult& result) {
   if (!record.is_active()) {
@@ -122,7 +126,14 @@ std::unique_ptr<StoreRequest> OwnershipWatcher::take_request(Instant now) {
   for (const auto& record : records) {
     operations.push_back({record->get_source().key, record->get_source().ownership});
     if (compares_verdicts) {
-      operations.back().stored_ranges = list_stored_ranges(*record);
+      CheckOperation& operation = operations.back();
+      operation.stored_ranges = list_stored_ranges(*record);
+      auto previous =
+          std::exchange(record->get_attach_state().compared_ranges, operation.stored_ranges);
+      if (!is_full_comparison_due_ &&
+          !std::ranges::equal(previous, operation.stored_ranges, is_same_range)) {
+        operation.previous_ranges = std::move(previous);
+      }
     }
   }
   is_request_in_flight_ = true;

@@ -193,7 +193,7 @@ Result<std::vector<ClaimResult>> LogWriter::check_out(ReceiptTransaction& transa
     }
     last_index_ = *index;
   }
-  status = status ? check_out_streams(cache, receipts) : status;
+  status = status && !receipts.empty() ? check_out_streams(cache, receipts) : status;
   if (status && !incarnation_) {
     incarnation_ = transaction.get_incarnation();
     cache.request_row(make_log_key(id_)).change_content<LogRow>();

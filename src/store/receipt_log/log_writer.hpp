@@ -29,7 +29,7 @@ class PULLWIRE_API LogWriter {
   /// Returns those of `receipts` whose streams it lacks, or has with another ownership.
   std::vector<Receipt> list_missing_claims(std::span<const Receipt> receipts) const;
   /// Reads the recalls, checks out the streams that it lacks, commits `transaction`, and then
-  /// decides the claims.
+  /// decides the claims. `receipts` may be empty once the log exists.
   Result<std::vector<ClaimResult>> check_out(ReceiptTransaction& transaction,
                                              std::span<const Receipt> receipts);
 

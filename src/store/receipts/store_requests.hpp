@@ -145,6 +145,9 @@ struct CheckOperation {
   /// Sequences that had verdicts in the store. If one lacks it now, the result is fenced.
   std::vector<StreamRange> stored_ranges;
   bool needs_tags = false;
+  /// The `stored_ranges` of the previous check, if they were others. While the rows have these, the
+  /// verdicts that may be in a receipt log are left to the next check, which saves reading the log.
+  std::optional<std::vector<StreamRange>> previous_ranges;
 };
 
 struct CheckResult {

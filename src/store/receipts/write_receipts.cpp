@@ -37,15 +37,30 @@ bool is_stream_writable(CachedRow& cached, const ConnectionKey& key, const Strea
          write.min_watermark <= row->receipts.find_unsettled(write.first_sequence);
 }
 
-/// The rows of `operation.stored_ranges` must be loaded. A damaged one is left to the next write.
-bool has_lost_verdict(RowCache& cache, const CheckOperation& operation) {
-  return std::ranges::any_of(operation.stored_ranges, [&](const StreamRange& range) {
-    CachedRow& cached = cache.request_row(make_stream_key(range.stream_id));
-    const auto* row = cached.find_content<StreamRow>();
-    const auto [begin, end] = range.sequences;
-    return !cached.is_damaged &&
-           (row != nullptr ? row->receipts.find_unsettled(begin) : begin) < end;
-  });
+/// The row of `range` must be loaded. A damaged one is left to the next write.
+bool lacks_verdict(RowCache& cache, const StreamRange& range) {
+  CachedRow& cached = cache.request_row(make_stream_key(range.stream_id));
+  const auto* row = cached.find_content<StreamRow>();
+  const auto [begin, end] = range.sequences;
+  return !cached.is_damaged && (row != nullptr ? row->receipts.find_unsettled(begin) : begin) < end;
+}
+
+/// Returns the `stored_ranges` that lack a verdict in `rows`, which has no logged claims, except
+/// those that are left to the next check.
+std::vector<StreamRange> list_unverified_ranges(RowCache& rows, const CheckOperation& operation) {
+  std::vector<StreamRange> ranges;
+  for (const StreamRange& range : operation.stored_ranges) {
+    const auto* row = rows.request_row(make_stream_key(range.stream_id)).find_content<StreamRow>();
+    const auto is_overdue = [&](const StreamRange& previous) {
+      return previous.stream_id == range.stream_id && lacks_verdict(rows, previous);
+    };
+    if (lacks_verdict(rows, range) &&
+        (row == nullptr || !row->checkout || !operation.previous_ranges ||
+         std::ranges::any_of(*operation.previous_ranges, is_overdue))) {
+      ranges.push_back(range);
+    }
+  }
+  return ranges;
 }
 
 void add_verdicts(StreamRow& row, const StreamWrite& write) {
@@ -444,7 +459,8 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
   std::vector<CheckResult> results;
   const Status status = run_transaction(
       store, TransactionKind::read,
-      [&](ReceiptTransaction& transaction, RowCache& cache) -> Status {
+      [&](ReceiptTransaction& transaction, RowCache& replayed) -> Status {
+        RowCache cache(transaction, LogAccess::none);
         std::vector<CachedRow*> rows;
         std::vector<CachedRow*> tag_rows;
         for (const CheckOperation& operation : operations) {
@@ -458,11 +474,22 @@ Result<std::vector<CheckResult>> check_ownerships(ReceiptStore& store,
         if (Status loaded = cache.load_rows(); !loaded) {
           return loaded;
         }
+        std::vector<std::vector<StreamRange>> unverified;
+        for (const CheckOperation& operation : operations) {
+          for (const StreamRange& range :
+               unverified.emplace_back(list_unverified_ranges(cache, operation))) {
+            replayed.request_row(make_stream_key(range.stream_id));
+          }
+        }
+        if (Status loaded = replayed.load_rows(); !loaded) {
+          return loaded;
+        }
+        const auto is_lost = std::bind_front(lacks_verdict, std::ref(replayed));
         for (std::size_t index = 0; index < operations.size(); ++index) {
           const ConnectionRow* row = find_owned_row(*rows[index], operations[index].ownership,
                                                     transaction.get_incarnation());
           results.push_back(row == nullptr || row->drained_sequences ||
-                                    has_lost_verdict(cache, operations[index])
+                                    std::ranges::any_of(unverified[index], is_lost)
                                 ? CheckResult{.is_fenced = true}
                                 : CheckResult{.contest_mark = row->contest_mark});
           results.back().incarnation = transaction.get_incarnation();
