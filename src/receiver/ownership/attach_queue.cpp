@@ -11,6 +11,10 @@ namespace {
 constexpr std::size_t kMaxAttachesPerConnection = 8;
 /// A transaction locks the rows of all its attaches until its end, and a failure repeats them all.
 constexpr std::size_t kMaxBatchSize = 256;
+/// A transaction costs PostgreSQL as much as 35 attaches in it. So after a burst, a shared store
+/// gets one in each interval, unless it is full. See journal/attach-cost.md.
+constexpr Duration kBatchInterval = 50ms;
+constexpr int kMaxBurstBatchCount = 8;
 /// A sender that has somewhere else to go does not wait long for this receiver's store.
 constexpr Duration kFailoverTimeout = 3s;
 constexpr Duration kAttachTimeout = 15s;
@@ -155,7 +159,8 @@ Instant AttachQueue::run_timers(Instant now) {
     }
     entry = attaches.empty() ? attaches_.erase(entry) : std::next(entry);
   }
-  return timer_time_ = deadline;
+  return timer_time_ =
+             !attaches_.empty() && batch_time_ > now ? std::min(deadline, batch_time_) : deadline;
 }
 
 bool AttachQueue::contest_connection(Instant now, Attach& attach, ConnectionRecord& record) {
@@ -317,13 +322,17 @@ std::vector<AttachOperation> AttachQueue::prepare_batch(Instant now) {
 
 std::unique_ptr<StoreRequest> AttachQueue::take_request(Instant now) {
   context_.queue.check_write_stall(now, storage_health_, context_.events);
-  if (is_request_out_) {
+  if (is_request_out_ || (now < batch_time_ && attaches_.size() < kMaxBatchSize)) {
     return nullptr;
   }
   run_timers(now);
   std::vector<AttachOperation> operations = prepare_batch(now);
   if (operations.empty() && now < store_probe_time_) {
     return nullptr;
+  }
+  if (context_.queue.is_store_shared() && now >= batch_time_) {
+    batch_time_ =
+        std::max(batch_time_, now - (kMaxBurstBatchCount - 1) * kBatchInterval) + kBatchInterval;
   }
   is_request_out_ = true;
   timer_time_ = now;

@@ -81,6 +81,8 @@ class AttachQueue {
   ShardContext& context_;
   AttachMap attaches_;
   bool is_request_out_ = false;
+  /// The earliest start of a transaction that is not full.
+  Instant batch_time_ = Instant::min();
   /// While a request is in flight, when `run_timers` next has work.
   Instant timer_time_ = kNever;
   /// An attach may expire before the store's error arrives, which would then be reported nowhere.
