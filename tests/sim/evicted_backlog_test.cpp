@@ -1,4 +1,5 @@
 // Evicted messages are transmitted again only when they can be handed over.
+#include "receiver/delivery/eviction_tracker.hpp"
 #include "tests/sim/manual_receive_fixture.hpp"
 
 namespace pullwire::sim {
@@ -100,6 +101,26 @@ TEST_F(EvictedBacklogTest, SuccessorsThatFillTheQuotaDoNotExcludeTheRetry) {
   send_messages(kOriginal, 10, 60'000);
   world_->run_for(7500ms);
   EXPECT_EQ(count_delivered(), get_messages().size());
+}
+
+TEST_F(EvictedBacklogTest, RetryDoesNotWaitForTheWholeOfASlowPull) {
+  EvictionTracker evictions;
+  const Instant start_time{1h};
+  evictions.record_pull(start_time, 1000);
+  Delivery head{.id = {.sequence = 1}};
+  head.retry = {.ticket = 1,
+                .delivery_count = 1,
+                .first_release_time = start_time,
+                .due_time = start_time + 6s};
+  evictions.add_message(head);
+  const auto is_pulled_after = [&](std::uint64_t second_count) {
+    const Instant now = start_time + second_count * 1s;
+    evictions.record_progress(now, second_count * 4096, second_count);
+    return evictions.select_pull(now, true, std::nullopt).has_value();
+  };
+  // At first it leaves the memory to the unordered message that waits behind the pulled ones.
+  EXPECT_FALSE(is_pulled_after(10));
+  EXPECT_TRUE(is_pulled_after(30));
 }
 
 TEST_F(EvictedBacklogTest, ExpiriesBehindADeferredMessagePullNothing) {

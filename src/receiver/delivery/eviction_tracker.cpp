@@ -69,8 +69,10 @@ std::optional<EvictionTracker::PullKind> EvictionTracker::select_pull(
     Instant now, bool has_waiting_unordered, std::optional<std::uint64_t> oldest_partial) {
   // Admission starts at the lowest sequence, so new messages get memory only between two pulls.
   // A held message can stall a pull indefinitely, so kMaxPullPause counts from the last progress.
+  // A pull behind a rate cap can take minutes, so the head's wait has a limit of its own.
   if (now < std::min(next_pull_time_, progress_time_ + kMaxPullPause) &&
-      (!is_head_due(now) || (has_waiting_unordered && is_long_blocker(now, *head_)))) {
+      (!is_head_due(now) || (has_waiting_unordered && is_long_blocker(now, *head_) &&
+                             now < head_->due_time + kMaxBusyPullPause))) {
     return std::nullopt;
   }
   // A pull restarts the partial messages behind the first evicted one, so one completes before it.
