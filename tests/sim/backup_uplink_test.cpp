@@ -175,5 +175,23 @@ TEST_F(ShortRefusalTest, RefusedSenderUsesItsBackupOnceTheOtherUplinkFails) {
   expect_all_delivered_once(5s);
 }
 
+TEST_F(ShortRefusalTest, BackupThatHasCarriedTheRefusalsCountsAsInUse) {
+  add_event(lab::EventKind::cut_path, 30s, std::nullopt);
+  start_refusals();
+  send_messages(0, 1, 100);
+  world_->run_for(40min);
+  // A handshake has just used the backup's budget when the receiver stops answering.
+  for (const std::uint64_t count = get_statistics().handshakes;
+       get_statistics().handshakes == count;) {
+    world_->run_for(1s);
+  }
+  world_->run_for(1s);
+  world_->kill_receiver(0);
+  world_->get_store(0)->set_faults({});
+  world_->run_for(30s);
+  world_->start_receiver(0);
+  expect_all_delivered_once(30s);
+}
+
 }  // namespace
 }  // namespace pullwire::sim

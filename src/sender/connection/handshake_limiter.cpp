@@ -59,6 +59,8 @@ bool HandshakeLimiter::begin_handshake(Instant now) {
 void HandshakeLimiter::record_failure(Instant now, const Error& error) {
   failure_time_ = std::min(failure_time_, now);
   was_refused_ = error.code != ErrorCode::timeout && error.code != ErrorCode::network;
+  // A refused sender has no session that could show that only the backup works.
+  uses_backups_ = was_refused_ ? is_latest_answer_on_backup_ : uses_backups_;
 }
 
 void HandshakeLimiter::record_late_answer(const Route& route) {
@@ -100,6 +102,7 @@ bool HandshakeLimiter::take_probe(Instant now, const Route& route) {
 void HandshakeLimiter::count_bytes(Instant now, const Route& route, std::size_t wire_size,
                                    bool is_received) {
   context_.uplinks[route.socket_index]->is_down &= !is_received;
+  is_latest_answer_on_backup_ = is_received ? is_backup(route) : is_latest_answer_on_backup_;
   if (is_limited(now)) {
     context_.get_handshake_queue(is_unused_backup(route))
         .add_bytes(now, context_.idle_budget, wire_size);

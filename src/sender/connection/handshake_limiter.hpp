@@ -56,6 +56,7 @@ class HandshakeLimiter final : public RoutePolicy {
   Instant start_time_ = Instant::min();
   std::map<Route, Probe> probes_;
   bool was_refused_ = false;
+  bool is_latest_answer_on_backup_ = false;
   bool uses_backups_ = false;
 };
 
