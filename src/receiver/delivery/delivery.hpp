@@ -40,6 +40,8 @@ struct DeliverySource {
   std::atomic<Instant> check_expiry = kNever;
   /// The messages below this sequence are flagged. See CheckGapTracker.
   std::atomic<std::uint64_t> flagged_end = 0;
+  /// As in the latest attach request.
+  std::atomic<std::uint64_t> suspect_end = 0;
   /// As in the AttachResult of the latest attach.
   std::atomic<bool> had_nontransactional_owner = false;
   /// The host's suspended time at the latest attach. Any later suspension ends the lease.
@@ -110,6 +112,8 @@ struct Delivery {
   std::uint64_t min_watermark = 0;
   std::uint64_t completed_sequence = 0;
   RetryState retry;
+  /// Of a suspect, from the record of its attempt until its release. See SuspectIsolator.
+  std::shared_ptr<void> attempt_token;
   /// The latest ownership check that covered it, or 0, and when that check began.
   std::uint64_t check_round = 0;
   Instant check_time;

@@ -35,6 +35,8 @@ constexpr Duration kKeptQueueTime = 250ms;
 constexpr Duration kExclusionReportLifetime = 250ms;
 /// If batches take longer, urgent messages get their own, since a batch commits as a whole.
 constexpr Duration kMaxSharedBatchTime = 20ms;
+/// How often a suspect asks for its turn.
+constexpr Duration kSuspectPollInterval = 5ms;
 
 Event make_failing_event(const Delivery& delivery) {
   const MessageId& id = delivery.id;
@@ -127,6 +129,11 @@ bool DeliveryQueue::needs_ownership_check(const Delivery& delivery) const {
   return is_store_shared_ && !(traits_.is_transactional && delivery.is_covered_by_claim);
 }
 
+SuspectIsolator::Step DeliveryQueue::select_step(Instant now, const Delivery& delivery) const {
+  return isolator_.is_suspect(delivery) && is_store_shared_ ? isolator_.select_step(now, delivery)
+                                                            : SuspectIsolator::Step::hand_over;
+}
+
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
   Partition& partition = partitions_[request.partition_index];
   ReadyQueue::Deliveries& selection = partition.ready.get_selection();
@@ -149,7 +156,25 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
       return_released(std::move(selection.front()));
       continue;
     }
-    if (!handed.empty() && (needs_own_batch(delivery) || needs_own_batch(*handed.back()))) {
+    const SuspectIsolator::Step step = select_step(now, delivery);
+    if (step == SuspectIsolator::Step::wait) {
+      bytes += delivery.get_charge();
+      delivery.retry.due_time = now + kSuspectPollInterval;
+      partition.retries.delay_delivery(std::move(selection.front()));
+      continue;
+    }
+    if (step == SuspectIsolator::Step::reject) {
+      bytes += delivery.get_charge();
+      reject_at_limit(std::move(selection.front()),
+                      fmt::format("{} receivers ended while their applications had the message",
+                                  isolator_.get_max_attempt_count()));
+      continue;
+    }
+    const auto is_alone = [](const Delivery& candidate) {
+      return needs_own_batch(candidate) || candidate.attempt_token != nullptr;
+    };
+    if (step == SuspectIsolator::Step::record ||
+        (!handed.empty() && (is_alone(delivery) || is_alone(*handed.back())))) {
       break;
     }
     const bool needs_check = needs_ownership_check(delivery);
@@ -190,13 +215,37 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
   publish_state();
 }
 
+std::unique_ptr<StoreRequest> DeliveryQueue::take_attempt_write(Instant now, Partition& partition) {
+  const ReadyQueue::Deliveries& selection = partition.ready.get_selection();
+  std::optional<AttemptOperation> operation =
+      isolator_.begin_write(now, selection.empty() ? nullptr : selection.front().get());
+  if (!operation) {
+    return nullptr;
+  }
+  partition.is_check_in_flight = true;
+  return make_store_request(
+      record_attempts, std::vector{*std::move(operation)},
+      [this, &partition](Instant time, const auto& operations, const Result<bool>& result) {
+        const std::scoped_lock result_lock(mutex_);
+        partition.is_check_in_flight = false;
+        isolator_.finish_write(operations.front(), result);
+        storage_health_.report_result(result ? Status() : result.error(), events_);
+        partition.check_time = result ? partition.check_time : time + kStorageRetryInterval;
+      });
+}
+
 std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
                                                         std::uint32_t partition_index) {
   const std::scoped_lock lock(mutex_);
   Partition& partition = partitions_[partition_index];
   const ReadyQueue::Deliveries& selection = partition.ready.get_selection();
-  if (!partition.is_check_requested || partition.is_check_in_flight || now < partition.check_time ||
-      selection.empty()) {
+  if (!is_store_shared_ || partition.is_check_in_flight || now < partition.check_time) {
+    return nullptr;
+  }
+  if (std::unique_ptr<StoreRequest> write = take_attempt_write(now, partition)) {
+    return write;
+  }
+  if (!partition.is_check_requested || selection.empty()) {
     return nullptr;
   }
   CheckedSources sources;
@@ -242,6 +291,14 @@ void DeliveryQueue::unblock_source(DeliverySource& source) {
   DeliveryList unblocked;
   partition.retries.remove_blocker(source, kSourceBlockerTicket, unblocked);
   merge_ready(partition, std::move(unblocked));
+}
+
+void DeliveryQueue::reject_at_limit(std::unique_ptr<Delivery> delivery, std::string_view reason) {
+  delivery->settle(Settlement::needs_receipt, Verdict::rejected, kRejectedTooManyDeliveries,
+                   reason);
+  delivery->is_at_delivery_limit = true;
+  get_partition(*delivery->source).retries.add_blocker(*delivery);
+  returned_.push_back(std::move(delivery));
 }
 
 void DeliveryQueue::return_released(std::unique_ptr<Delivery> delivery) {
@@ -298,15 +355,13 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
   const std::scoped_lock lock(mutex_);
   RetrySchedule& retries = get_partition(*delivery->source).retries;
   RetryState& retry = delivery->retry;
+  delivery->attempt_token.reset();
   retry.failure_count += delay ? 0 : 1;
   if (!delay && retry.failure_count == max_delivery_count_) {
-    delivery->settle(Settlement::needs_receipt, Verdict::rejected, kRejectedTooManyDeliveries,
-                     fmt::format("the message was released {} times, which is the receiver's "
-                                 "max_delivery_count",
-                                 max_delivery_count_));
-    delivery->is_at_delivery_limit = true;
-    retries.add_blocker(*delivery);
-    returned_.push_back(std::move(delivery));
+    reject_at_limit(std::move(delivery),
+                    fmt::format("the message was released {} times, which is the receiver's "
+                                "max_delivery_count",
+                                max_delivery_count_));
     return;
   }
   // A message that is only returned to keep the order has not failed.
@@ -368,8 +423,10 @@ DeliveryQueue::Readiness DeliveryQueue::get_readiness(Instant now) const {
     const Instant due_time = partition.retries.get_deadline();
     const bool can_check = !partition.is_check_in_flight && now >= partition.check_time;
     if ((can_check && (!partition.ready.empty() || due_time <= now)) ||
-        (!selection.empty() && (selection.front()->check_round > partition.used_check_round ||
-                                !needs_ownership_check(*selection.front())))) {
+        (!selection.empty() &&
+         select_step(now, *selection.front()) != SuspectIsolator::Step::record &&
+         (selection.front()->check_round > partition.used_check_round ||
+          !needs_ownership_check(*selection.front())))) {
       readiness.has_deliveries = true;
       readiness.partition_mask |= std::uint64_t{1} << index;
     }

@@ -9,6 +9,7 @@
 #include "receiver/delivery/application_traits.hpp"
 #include "receiver/delivery/ready_queue.hpp"
 #include "receiver/delivery/retry_schedule.hpp"
+#include "receiver/delivery/suspect_isolator.hpp"
 #include "receiver/store_request.hpp"
 #include "store/receipts/store_requests.hpp"
 
@@ -84,7 +85,7 @@ class DeliveryQueue {
     return partitions_[partition_index].check_round + 1;
   }
   void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
-  /// Returns the ownership check that a `pop_deliveries` needed, or null.
+  /// Returns the ownership check or the record of attempts that a `pop_deliveries` needed, or null.
   std::unique_ptr<StoreRequest> take_check(Instant now, std::uint32_t partition_index = 0);
   /// Without a `delay`, it counts as a failure and waits for `get_retry_delay`.
   void release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
@@ -187,6 +188,11 @@ class DeliveryQueue {
   void take_selected(const DeliverySource& source, const DeliveryFilter& is_selected,
                      DeliveryList& removed);
   void return_released(std::unique_ptr<Delivery> delivery);
+  void reject_at_limit(std::unique_ptr<Delivery> delivery, std::string_view reason);
+  /// Returns `hand_over` for a message that is no suspect.
+  SuspectIsolator::Step select_step(Instant now, const Delivery& delivery) const;
+  /// Returns null if no write is due.
+  std::unique_ptr<StoreRequest> take_attempt_write(Instant now, Partition& partition);
   /// The check covers the messages of `sources` up to `last_ticket`.
   void finish_check(Instant now, Partition& partition, const CheckedSources& sources,
                     std::uint64_t last_ticket, const Result<std::vector<CheckResult>>& results);
@@ -206,6 +212,7 @@ class DeliveryQueue {
   /// The mask that `memory_` was last told.
   std::uint64_t idle_partitions_ = 0;
   std::uint64_t last_ticket_ = 0;
+  SuspectIsolator isolator_{max_delivery_count_};
   StorageHealth storage_health_;
   DeliveryList returned_;
   std::vector<Event> events_;

@@ -140,6 +140,13 @@ void visit_fields(auto& visit, Is<HorizonRow> auto& row) {
 void visit_fields(auto& visit, Is<ContestRow> auto& row) {
   visit(row.latest_mark);
 }
+void visit_fields(auto& visit, Is<DeliveryAttempt> auto& attempt) {
+  visit(attempt.message_id.stream_id, attempt.message_id.sequence, attempt.owner_token,
+        attempt.attempt_number);
+}
+void visit_fields(auto& visit, Is<AttemptRow> auto& row) {
+  visit(row.attempts);
+}
 void visit_fields(auto& visit, Is<GroupList> auto& group) {
   visit(group.group_name, group.list, group.joined_names);
 }
@@ -373,6 +380,8 @@ constexpr std::string_view kSummaryMarker = "verdicts";
 
 RowContent make_content(std::string_view key) {
   switch (static_cast<RowKind>(key.empty() ? '\0' : key.front())) {
+    case RowKind::attempts:
+      return AttemptRow();
     case RowKind::connection:
       return ConnectionRow();
     case RowKind::fingerprint_page:

@@ -18,6 +18,7 @@ enum class RowKind : char {
   member_load = 'a',
   gateway = 'b',
   connection = 'c',
+  attempts = 'e',
   fingerprint_page = 'f',
   members = 'g',
   horizon = 'h',
@@ -201,6 +202,21 @@ struct ContestRow {
   UniqueId latest_mark;
 };
 
+/// One hand-over of a suspect. See SuspectIsolator.
+struct DeliveryAttempt {
+  MessageId message_id;
+  /// These two identify the attempt.
+  UniqueId owner_token;
+  std::uint64_t attempt_number = 0;
+  bool operator==(const DeliveryAttempt&) const = default;
+};
+
+/// The store has at most one.
+struct AttemptRow {
+  /// The unfinished ones, the oldest first.
+  std::vector<DeliveryAttempt> attempts;
+};
+
 struct GroupList {
   std::string group_name;
   MemberList list;
@@ -237,7 +253,7 @@ struct GatewayRow {
 using RowContent =
     std::variant<std::monostate, ConnectionRow, StreamRow, IndexRow, ReportRow, HorizonRow,
                  ReplyPageRow, TagRow, VerdictPageRow, FingerprintPageRow, ContestRow, LogRow,
-                 MemberRow, MemberLoadRow, GatewayRow>;
+                 MemberRow, MemberLoadRow, GatewayRow, AttemptRow>;
 
 /// For a connection row or a report row.
 std::string make_row_key(RowKind kind, const ConnectionKey& key);

@@ -1,0 +1,56 @@
+// Finds a message that ends the process that applies it. See journal/bugs/fatal-message.md.
+#pragma once
+
+#include "receiver/delivery/delivery.hpp"
+#include "store/receipts/record_attempts.hpp"
+
+namespace pullwire {
+
+/// A *suspect* is a message that has been pending while its sender lost several receivers. The
+/// application gets one suspect at a time, each after its attempt has been recorded in the store.
+/// An attempt that stays there has ended with its process. Not thread-safe.
+class SuspectIsolator {
+ public:
+  enum class Step : std::uint8_t {
+    /// Another suspect has the turn.
+    wait,
+    /// It needs `begin_write`, or the result of that write.
+    record,
+    hand_over,
+    /// Too many of its attempts have ended with their processes.
+    reject,
+  };
+
+  /// With a `max_delivery_count` of 0, no message is a suspect.
+  explicit SuspectIsolator(std::uint32_t max_delivery_count);
+
+  bool is_suspect(const Delivery& delivery) const {
+    return max_attempt_count_ != 0 &&
+           delivery.id.sequence < delivery.source->suspect_end.load(std::memory_order_relaxed);
+  }
+  /// Requires `is_suspect`.
+  Step select_step(Instant now, const Delivery& delivery) const;
+  /// Returns the write that is due, if any. `next_delivery` may be null.
+  std::optional<AttemptOperation> begin_write(Instant now, Delivery* next_delivery);
+  void finish_write(const AttemptOperation& operation, const Result<bool>& result);
+  std::uint32_t get_max_attempt_count() const { return max_attempt_count_; }
+
+ private:
+  /// It has finished once its delivery has dropped `Delivery::attempt_token`.
+  struct OpenAttempt {
+    DeliveryAttempt attempt;
+    std::weak_ptr<void> token;
+  };
+
+  std::uint32_t max_attempt_count_;
+  std::uint64_t attempt_count_ = 0;
+  /// The attempts that may be in the store.
+  std::vector<OpenAttempt> open_attempts_;
+  /// The token of the suspect that has the turn, its next step, and the latest end of that turn.
+  std::weak_ptr<void> turn_token_;
+  Step turn_step_ = Step::record;
+  Instant turn_end_time_ = Instant::min();
+  bool is_write_in_flight_ = false;
+};
+
+}  // namespace pullwire

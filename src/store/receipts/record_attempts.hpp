@@ -1,0 +1,19 @@
+// Records hand-overs in the store before they begin, so that a crash during one leaves a trace.
+#pragma once
+
+#include "store/receipts/row_cache.hpp"
+
+namespace pullwire {
+
+struct AttemptOperation {
+  /// Empty if the operation only removes attempts.
+  std::optional<DeliveryAttempt> new_attempt;
+  /// `new_attempt` is refused if its message has this many unfinished attempts.
+  std::uint32_t max_attempt_count = 0;
+  std::vector<DeliveryAttempt> finished_attempts;
+};
+
+/// Takes one operation. Returns false if it has refused `new_attempt`.
+Result<bool> record_attempts(ReceiptStore& store, std::span<const AttemptOperation> operations);
+
+}  // namespace pullwire
