@@ -158,6 +158,30 @@ TEST(GroupResubmissionTest, OverdueTimerHoldsTheGroup) {
   gateway.expect_recovery();
 }
 
+TEST(GroupResubmissionTest, HoldDoesNotWaitAgainForAVerifiedConnection) {
+  lab::AggregatorSpec aggregators = kTwoMembers;
+  aggregators.count = 3;
+  GroupDeployment run(make_scenario(aggregators));
+  run.environment.get_fabric().set_filter(
+      [](const Flow& flow) { return std::optional<Duration>(flow.receiver == 2 ? 100ms : 0ms); });
+  run.run_for(20s);
+  // The overdue timer starts a hold, which the distant member is the last to end.
+  run.sender.get_process().pause();
+  run.run_for(1s);
+  run.sender.get_process().resume();
+  run.run_for(50ms);
+  run.send_message(0, kOriginalTag);
+  // The connection of member 1 then waits for its attach.
+  run.members[0].host.pause_store();
+  run.members[2].host.pause_store();
+  run.members[1].host.begin_drain();
+  run.run_for(100ms);
+  ASSERT_EQ(run.sender_events[EventKind::disconnected], 1U);
+  EXPECT_EQ(run.members[0].host.collect_statistics().unconsumed_bytes, 0U);
+  run.run_for(300ms);
+  EXPECT_NE(run.members[0].host.collect_statistics().unconsumed_bytes, 0U);
+}
+
 TEST(GroupResubmissionTest, RevertBetweenTwoKeepAlivesHoldsTheGroup) {
   for (Duration idle_time = 20s; idle_time < 30s; idle_time += 1s) {
     RevertedGateway gateway(make_scenario(kTwoMembers));
