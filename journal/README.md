@@ -25,6 +25,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Why the promises end where they do](limits-of-the-promises.md) | Current |
 | [Resubmissions, and the order of a key in a group](groups.md) | Current |
 | [When a connection leaves its member](failover-policy.md) | Current |
+| [Failovers without a fault](needless-failovers.md) | Current |
 | [Failover by two rules, and bounded control traffic](failover-rules.md) | Current |
 | [Replies](replies.md) | Current |
 | [Cancellation, expiry and headers](cancellation.md) | Its rule for expiry is superseded by [expiry](expiry.md) |

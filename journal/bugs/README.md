@@ -151,6 +151,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Two expired messages dropped the whole queue of their connection](two-expiries-drop-queue.md) | `QueuedExpiryTest.SeveralExpiredMessagesDropNoUnorderedOne` |
 | [The receiver withdraws an unexpired message after a clock correction](unexpired-message-withdrawn.md) | `test_corrected_clock_withdraws_unexpired_message` |
 | [An unordered message waited on the disk behind a failing ordered one](unordered-waits-in-backlog.md) | `BacklogTest.UnorderedMessagePassesMoreBlockedOnesThanTheSendBufferHolds` |
+| [A retry waited for minutes behind a slow pull](retry-waits-for-slow-pull.md) | `RetryDoesNotWaitForTheWholeOfASlowPull` |
 
 ## Groups and failover
 
@@ -271,6 +272,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Timeouts from a time of long delay outlasted it](timeouts-outlast-long-delay.md) | `LongDelayTest` |
 | [A sender that acknowledged nothing got five packets per poll](unacknowledged-outcomes-amplify-polls.md) | `SenderLimitsTest.UnacknowledgedRejectionsStopAdmission` |
 | [A retransmission stayed unscheduled on a link that dropped all such packets](unscheduled-packets-never-pass.md) | `RegressionSeedTest` |
+| [A gateway that had been refused for long hardly probed its only uplink](refused-sender-neglects-backup.md) | `BackupThatHasCarriedTheRefusalsCountsAsInUse` |
 
 ## PostgreSQL and the consumer
 
