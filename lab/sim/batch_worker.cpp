@@ -121,11 +121,13 @@ void BatchWorker::append_and_commit(bool is_eager) {
   const auto attempt = std::make_shared<Attempt>(Attempt::outage);
   host_.run_transaction(
       [this, attempt](ReceiptStore& store) -> std::size_t {
-        const auto transaction = store.begin_transaction(TransactionKind::write);
+        auto transaction = store.begin_transaction(TransactionKind::write);
         if (transaction && !writer_->append_claims(**transaction, receipts_)) {
           *attempt = Attempt::recalled;
         } else if (transaction && (*transaction)->commit()) {
           *attempt = Attempt::committed;
+          // The store runs one transaction at a time, and the application may read it.
+          transaction->reset();
           writer_->handle_commit();
           call_apply();
           for (std::size_t index = 0; index < batch_.size(); ++index) {
