@@ -3,6 +3,7 @@
 
 #include "sqlite_violation_monitor.hpp"
 
+#include <algorithm>
 #include <sstream>
 #include <utility>
 
@@ -14,16 +15,21 @@ namespace {
 
 /// Has a row for each foreign key from or to table $1: whether that table is the child, the indexes
 /// of its key columns, and a query that takes their values. The query returns 1 if no parent has
-/// them, and a child with them has no parent. The child's collation may match other keys too.
+/// them, and a child with them has no parent. The compound SELECT gives the values the
+/// affinity and the collation of the parent's columns, as in SQLite's own search for children.
 constexpr const char* kListKeys = R"(
   SELECT is_child,
          group_concat((SELECT cid FROM pragma_table_xinfo($1, 'main')
                        WHERE name = iif(is_child, "from", parent_column) COLLATE NOCASE), ' '),
          printf('SELECT CASE WHEN EXISTS (SELECT 1 FROM main."%w" WHERE %s) THEN 0 '
-                || 'ELSE EXISTS (SELECT 1 FROM main."%w" AS child WHERE %s AND NOT EXISTS '
+                || 'ELSE EXISTS (SELECT 1 FROM '
+                || '(SELECT %s FROM main."%w" WHERE 0 UNION ALL SELECT %s LIMIT 1) AS removed '
+                || 'CROSS JOIN main."%w" AS child WHERE %s AND NOT EXISTS '
                 || '(SELECT 1 FROM main."%w" AS parent WHERE %s)) END',
                 "table", group_concat(printf('"%w" = $%d', parent_column, seq + 1), ' AND '),
-                child, group_concat(printf('"%w" = $%d', "from", seq + 1), ' AND '),
+                group_concat(printf('"%w" AS key%d', parent_column, seq)), "table",
+                group_concat(printf('$%d', seq + 1)),
+                child, group_concat(printf('removed.key%d = child."%w"', seq, "from"), ' AND '),
                 "table",
                 group_concat(printf('parent."%w" = +child."%w"', parent_column, "from"), ' AND '))
   FROM (SELECT m.name AS child, k.*, is_child,
@@ -110,7 +116,8 @@ Status ViolationMonitor::check_changes(sqlite3* database, const StatementRunner&
       for (const Change& change : changes) {
         // A violation needs a new key in the child, or a removed one in the parent.
         sql::Row values = select_columns(is_child ? change.new_row : change.old_row, *columns);
-        if (values == select_columns(is_child ? change.old_row : change.new_row, *columns)) {
+        if (std::ranges::count(values, sql::Value()) != 0 ||
+            values == select_columns(is_child ? change.old_row : change.new_row, *columns)) {
           continue;
         }
         const auto rows = run_statement({std::get<std::string>(key.at(2)), std::move(values)});

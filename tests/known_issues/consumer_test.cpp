@@ -208,13 +208,5 @@ TEST_F(KnownSqliteIssue, VirtualColumnHidesViolation) {
       {"INSERT INTO nodes VALUES (2, 99)", "INSERT INTO nodes VALUES (7, NULL)"});
 }
 
-TEST_F(KnownSqliteIssue, OtherCollationHidesViolation) {
-  check_hidden_violation(
-      "CREATE TABLE nodes (id TEXT COLLATE NOCASE PRIMARY KEY,"
-      "                    parent TEXT REFERENCES nodes DEFERRABLE INITIALLY DEFERRED);"
-      "INSERT INTO nodes VALUES ('a', NULL), ('b', 'A'), ('c', 'd')",
-      {"DELETE FROM nodes WHERE id = 'a'", "INSERT INTO nodes VALUES ('d', NULL)"});
-}
-
 }  // namespace
 }  // namespace pullwire
