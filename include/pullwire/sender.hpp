@@ -224,6 +224,7 @@ class PULLWIRE_API Connection {
 
  private:
   friend class Group;
+  friend class OutboxReports;
   friend class PendingFlush;
   friend class WaitingTags;
   std::uint32_t index_;

@@ -103,6 +103,9 @@ class SenderCore {
   /// Acknowledges the `receipts_lost` and `outbox_behind` events that were marked as seen.
   /// Returns whether there was one.
   bool acknowledge_reports(Instant now);
+  /// Calls AttachHistory::reopen_report for each connection. Returns whether one was
+  /// unacknowledged.
+  bool reopen_reports(Instant now, std::chrono::system_clock::time_point data_time);
 
   /// Returns the commit or read to execute next; null if none is due or one is still out.
   /// It stays valid and unchanged until `handle_outbox_response`. What has failed comes again.

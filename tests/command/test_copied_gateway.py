@@ -136,6 +136,25 @@ class RestoredSpoolTest(TransferCase):
         self.send_files(*self.OPTIONS)
         self.assertEqual(self.read_flags(), "000" + "11" + "0")
 
+    def test_later_runs_flag_the_restored_files_and_no_new_one(self) -> None:
+        options = self.OPTIONS[:-1]
+        self.send_files(*options, "spool/a")
+        self.write_file("spool/new", b"new")
+        self.send_files(*options, "spool/new")
+        self.send_files(*options, "spool/b")
+        self.write_file("spool/last", b"last")
+        self.send_files(*self.OPTIONS)
+        self.assertEqual(self.read_flags(), "000" + "1010")
+
+    def test_watcher_flags_a_restored_file_that_comes_late(self) -> None:
+        late_path = (self.directory / "spool/b").rename(self.directory / "b")
+        self.send_files(*self.OPTIONS)
+        self.start_sender(*self.OPTIONS, "--watch")
+        self.send_watched_file("new")
+        late_path.rename(self.directory / "spool/b")
+        wait_until(lambda: not os.listdir(self.directory / "spool"))
+        self.assertEqual(self.read_flags(), "000" + "101")
+
     def test_watcher_flags_the_restored_files_and_then_stops_flagging(self) -> None:
         with open(self.directory / "spool/b", "ab"):
             self.start_sender(*self.OPTIONS, "--watch")

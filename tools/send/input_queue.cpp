@@ -147,6 +147,12 @@ void InputQueue::mark_files() {
   }
 }
 
+void InputQueue::mark_file(const std::filesystem::path& path) {
+  if (const auto entry = watched_files_.find(path); entry != watched_files_.end()) {
+    entry->second.is_marked = true;
+  }
+}
+
 bool InputQueue::has_marked_files() const {
   return std::ranges::any_of(watched_files_, [](const auto& entry) {
     const WatchedFile& file = entry.second;

@@ -80,6 +80,7 @@ class SenderRuntime : public ProcessBound {
                                                const std::shared_ptr<SenderRuntime>& self) noexcept;
   std::vector<Event> take_events() noexcept;
   void acknowledge_reports() noexcept;
+  bool reopen_reports(std::chrono::system_clock::time_point data_time);
   int observe_descriptor();
   SenderStatistics get_statistics();
 

@@ -33,6 +33,7 @@ enum class StateType : std::uint64_t {
   missing_tag = 33,
   transactional_epoch = 35,
   uncovered_end = 36,
+  report_time = 37,
   withheld_tags = 40,
 };
 
@@ -59,6 +60,10 @@ template <typename T>
 void keep_last_elements(std::vector<T>& elements, std::size_t count) {
   elements.erase(elements.begin(),
                  elements.end() - static_cast<std::ptrdiff_t>(std::min(elements.size(), count)));
+}
+
+std::uint64_t count_microseconds(std::chrono::system_clock::time_point time) {
+  return static_cast<std::uint64_t>(std::max<std::int64_t>(time.time_since_epoch() / 1us, 1));
 }
 
 bool exceeds_limits(const AttachRequest& request) {
@@ -170,6 +175,9 @@ AttachHistory::State AttachHistory::decode_state(std::span<const std::byte> byte
       case StateType::report_acknowledged:
         state.is_report_acknowledged = true;
         break;
+      case StateType::report_time:
+        state.report_time = value.read_varint();
+        break;
       case StateType::tag_ceiling:
         state.tag_ceiling = value.read_varint();
         break;
@@ -235,6 +243,9 @@ std::vector<std::byte> AttachHistory::encode_state() const {
   }
   writer.add_flag(StateType::report_stored, state_.is_report_stored);
   writer.add_flag(StateType::report_acknowledged, state_.is_report_acknowledged);
+  if (state_.report_time != 0) {
+    writer.add_parameter(StateType::report_time, state_.report_time);
+  }
   writer.add_parameter(StateType::tag_ceiling, state_.tag_ceiling);
   writer.add_parameter(StateType::missing_tag, state_.missing_tag);
   if (!state_.group_record.empty()) {
@@ -680,6 +691,10 @@ void AttachHistory::record_outbox_behind(const AttachReply& reply) {
   // An outbox in memory is behind after every restart, which does not concern the receiver.
   state_.is_report_stored = !context_.is_durable;
   state_.is_report_acknowledged = false;
+  if (!context_.has_increasing_tags) {
+    state_.report_time =
+        std::max(state_.report_time, count_microseconds(context_.read_wall_clock()));
+  }
   state_.has_unnamed_report = request_.outbox_name.starts_with(kUnnamedOutboxPrefix);
   has_unsynced_report_ = true;
   report_outbox_behind();
@@ -707,6 +722,18 @@ void AttachHistory::report_outbox_behind() {
     }
   }
   context_.events.push_back(std::move(event));
+}
+
+bool AttachHistory::reopen_report(Instant now, std::chrono::system_clock::time_point data_time) {
+  if (!context_.flags_until_acknowledgement() || !state_.outbox_behind ||
+      count_microseconds(data_time) > state_.report_time) {
+    return false;
+  }
+  if (std::exchange(state_.is_report_acknowledged, false)) {
+    store_state(now);
+    report_outbox_behind();
+  }
+  return true;
 }
 
 void AttachHistory::mark_reports_seen() {

@@ -132,6 +132,9 @@ class AttachHistory {
   void mark_reports_seen();
   /// Acknowledges the reports that were seen. Returns whether there was one.
   bool acknowledge_reports(Instant now);
+  /// Takes back the acknowledgement of an `outbox_behind` that flags messages, unless the wall
+  /// clock was before `data_time` at that report. Returns whether it is unacknowledged then.
+  bool reopen_report(Instant now, std::chrono::system_clock::time_point data_time);
   bool is_loss_acknowledged(const AttachReply& reply) const {
     return reply.receipts_lost && reply.receipts_lost->id == state_.acknowledged_loss_id;
   }
@@ -149,6 +152,8 @@ class AttachHistory {
     std::optional<RollbackReport> outbox_behind;
     bool is_report_stored = false;
     bool is_report_acknowledged = false;
+    /// The wall clock when it was raised, as microseconds since 1970, or 0.
+    std::uint64_t report_time = 0;
     /// Whether it was raised without an outbox name, and no attach has had a name since.
     bool has_unnamed_report = false;
     /// Whether it was raised under a name for the streams of an unnamed outbox.
