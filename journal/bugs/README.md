@@ -447,6 +447,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A stale SQLite connection destroyed later commits when it closed](stale-sqlite-connection-closes.md) | `SqliteRestore.ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue` |
 | [Tag writes kept SQLite's write lock from the application](tag-writes-starve-sqlite-application.md) | `SqliteFiles.ATagWriteLeavesTheLockFreeForAsLongAsThePreviousOneHeldIt` |
 | [In SQLite, the repair of an older violation hid a new one](sqlite-repair-hides-violation.md) | `test_repair_of_an_older_violation_hides_no_new_one` |
+| [SQLite's check of deferred keys missed a child with another collation](sqlite-child-collation-hides.md) | `SqliteViolationTest` |
 | [SQLite's check of deferred keys rejected a valid message](sqlite-child-collation-rejects.md) | `test_collation_of_a_child_does_not_decide_its_parent` |
 
 ## Tests and checkers
@@ -530,6 +531,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Messages for a former receiver stopped `send` for good](former-receiver-fills-outbox.md) | `test_messages_for_a_former_receiver_leave_room_in_the_outbox` |
 | [`send` forgot the outcome of a file that stayed, and sent it again](outcome-forgotten-while-source-stays.md) | `tests/command/test_retained_sources.py` |
 | [A directory that a reload had removed was still emptied](removed-path-still-emptied.md) | `test_reload_drops_the_waiting_files_of_a_removed_directory` |
+| [Only the first run after a lost outbox flagged its files](later-run-unflagged.md) | `RestoredSpoolTest.test_later_runs_flag_the_restored_files_and_no_new_one` |
 | [A restored spool was booked again without a flag](restored-spool-unflagged.md) | `RestoredSpoolTest` |
 | [`send` exited with 0 after the receiver had lost its files](send-ignores-lost-receipts.md) | `test_file_that_the_receiver_loses_during_the_run_is_a_failure` |
 | [A record let `send` delete a file that its receiver did not have](record-deletes-lost-file.md) | `LostReceiptTest` |

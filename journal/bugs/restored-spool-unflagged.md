@@ -12,6 +12,6 @@ The report is stored, so the flags survive a restart. `send --raw` and `send --g
 The header `pullwire-repeat` was no option: a SQL consumer refuses it, so files that had never been sent would have stayed in the spool.
 
 **Cost and limits.** A new outbox under a known sender name is behind too, so its first files are flagged. So are new files that arrive before the last restored one has an outcome.
-If the restored files are passed to several runs without `--watch`, only the first run flags them.
+If the restored files are passed to several runs without `--watch`, only the first run flagged them, which was [fixed later](later-run-unflagged.md).
 
 **Tests.** `RestoredSpoolTest` in `tests/command/test_copied_gateway.py`, and `TagsThatDoNotIncreaseAreFlaggedUntilAnExplicitAcknowledgement`. The simulator does not cover this rule.
