@@ -35,6 +35,10 @@ double get_mean_message_size(const LoadSpec& load) {
   return size_sum / weight_sum;
 }
 
+double get_packets_per_message(const LoadSpec& load) {
+  return get_mean_message_size(load) / kTypicalPacketSize + 1;
+}
+
 template <typename Stage>
 std::jthread start_polling_thread(std::vector<Stage*> stages, unsigned cpu,
                                   const EmulatorControl& control) {
@@ -100,11 +104,11 @@ double estimate_poisson_packet_rate(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     message_rate = std::max(message_rate, event.messages_per_second);
   }
-  const double packets_per_message = get_mean_message_size(scenario.load) / kTypicalPacketSize + 1;
-  return message_rate * scenario.aggregators.count * packets_per_message;
+  return message_rate * scenario.aggregators.count * get_packets_per_message(scenario.load);
 }
 
-double estimate_packet_rate(const Scenario& scenario, double burst_factor) {
+double estimate_packet_rate(const Scenario& scenario, double burst_factor,
+                            double replies_per_message) {
   const AggregatorSpec& aggregators = scenario.aggregators;
   const bool has_burst = std::ranges::any_of(
       scenario.events, [](const Event& event) { return event.kind == EventKind::burst; });
@@ -121,9 +125,11 @@ double estimate_packet_rate(const Scenario& scenario, double burst_factor) {
   const double backlog_rate =
       scenario.has_outage() ? steady_rate + kCatchUpFactor * steady_rate / aggregators.count : 0;
   const double link_rate = link_bits_per_second / kPacketBits;
-  return std::min(access_bits_per_second / kPacketBits,
-                  std::max(steady_rate, has_burst ? burst_factor * link_rate
-                                                  : std::min(link_rate, backlog_rate)));
+  const double up_rate =
+      std::min(access_bits_per_second / kPacketBits,
+               std::max(steady_rate,
+                        has_burst ? burst_factor * link_rate : std::min(link_rate, backlog_rate)));
+  return up_rate * (1 + replies_per_message / get_packets_per_message(scenario.load));
 }
 
 EmulatorStatistics run_emulator(const Scenario& scenario, Network& network,

@@ -32,8 +32,10 @@ struct EmulatorStatistics {
 /// Returns the packets per second that the highest Poisson rate of `scenario` sends up.
 double estimate_poisson_packet_rate(const Scenario& scenario);
 /// Also takes outages, bursts and the access links' rates into account. A burst counts as
-/// `burst_factor` times the ingress links' rate.
-double estimate_packet_rate(const Scenario& scenario, double burst_factor);
+/// `burst_factor` times the ingress links' rate. Adds `replies_per_message` packets down for each
+/// message.
+double estimate_packet_rate(const Scenario& scenario, double burst_factor,
+                            double replies_per_message = 0);
 
 /// Carries packets through `network` until `control.should_stop`. A thread busy-polls on each of
 /// `polling_cpus`: one per shard, or one per shard and direction, and one for the ingress links. If

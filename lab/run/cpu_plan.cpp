@@ -22,12 +22,17 @@ constexpr double kSleepingPacketRatePerCpu = 5'000;
 struct EmulatorDemand {
   std::uint32_t threads_per_shard;
   double burst_factor;
+  /// The packets down that a shard carries on the thread of the packets up.
+  double replies_per_message;
+  /// It includes those packets.
+  double packet_rate_per_shard;
 };
 /// Writing an acknowledgement runs the sender's transmit path on the emulator's thread, so each
 /// direction needs its own. In a burst the senders offer several times the link's rate.
-constexpr EmulatorDemand kTcpDemand = {2, 3};
-/// A burst stays within the link's rate, in long segmentation-offload batches.
-constexpr EmulatorDemand kPullwireDemand = {1, 0.8};
+constexpr EmulatorDemand kTcpDemand = {2, 3, 0, kPacketRatePerShard};
+/// A burst stays within the link's rate, in long segmentation-offload batches. Beside
+/// kPacketRatePerShard, a measured shard carried a quarter as many replies.
+constexpr EmulatorDemand kPullwireDemand = {1, 0.8, 3, 1.25 * kPacketRatePerShard};
 
 constexpr std::size_t kMinPollingCpuCount = 8;
 constexpr std::size_t kCpusPerAggregator = 6;
@@ -70,15 +75,16 @@ std::vector<unsigned> list_usable_cpus() {
 
 Result<CpuPlan> make_cpu_plan(const Scenario& scenario, Transport transport,
                               std::vector<unsigned> cpus, std::uint32_t shard_count) {
-  const auto [threads_per_shard, burst_factor] =
+  const auto [threads_per_shard, burst_factor, replies_per_message, packet_rate_per_shard] =
       transport == Transport::pullwire ? kPullwireDemand : kTcpDemand;
   if (shard_count == 0) {
-    const double packet_rate = estimate_packet_rate(scenario, burst_factor);
+    const double packet_rate = estimate_packet_rate(scenario, burst_factor, replies_per_message);
     if (cpus.size() < kMinPollingCpuCount || packet_rate <= kMaxSleepingPacketRate) {
       return CpuPlan{};
     }
-    shard_count = std::min(static_cast<std::uint32_t>(std::ceil(packet_rate / kPacketRatePerShard)),
-                           get_max_shard_count(cpus.size(), threads_per_shard));
+    shard_count =
+        std::min(static_cast<std::uint32_t>(std::ceil(packet_rate / packet_rate_per_shard)),
+                 get_max_shard_count(cpus.size(), threads_per_shard));
   }
   const std::size_t thread_count = std::size_t{shard_count} * threads_per_shard + 1;
   if (thread_count + 2 > cpus.size()) {

@@ -41,6 +41,14 @@ TEST(CpuPlanTest, LeavesGatewaysTheCpusThatUdpEmulationDoesNotNeed) {
   EXPECT_EQ(make_cpu_plan(load_peak(), Transport::pullwire, list_cpus(8), 2)->emulator.size(), 3);
 }
 
+TEST(CpuPlanTest, CountsTheRepliesToSmallMessages) {
+  // 32,000 messages/s are 79,000 packets/s up, and more than that down.
+  const Scenario scenario =
+      *load_scenario(get_source_path("scenarios/full-rate.toml"), {"load.messages_per_s=4000"});
+  EXPECT_EQ(make_cpu_plan(scenario, Transport::pullwire, list_cpus(32), 0)->shard_count, 2);
+  EXPECT_EQ(make_cpu_plan(load_peak(), Transport::pullwire, list_cpus(32), 0)->shard_count, 7);
+}
+
 TEST(CpuPlanTest, DoesNotPollOnSmallMachinesOrUnderLightLoad) {
   EXPECT_TRUE(make_cpu_plan(load_peak(), Transport::tcp_bbr, list_cpus(2), 0)->emulator.empty());
   EXPECT_TRUE(make_cpu_plan(scale_load(load_peak(), 0.01), Transport::tcp_bbr, list_cpus(32), 0)
