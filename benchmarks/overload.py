@@ -56,7 +56,7 @@ class Case:
 LIMITS = {
     "member-cpu": Limit(9600, 9600, True, "aggregator"),
     "links": Limit(2400, 2400, True),
-    "database": Limit(3200, 12000, False, "postgres"),
+    "database": Limit(3200, 16000, False, "postgres"),
 }
 REAL_CPU_SHARE = 0.25
 TOPOLOGIES = {
