@@ -63,17 +63,21 @@ inline constexpr std::array kCreateTables{
                     ORDER BY version DESC LIMIT 1) AS r
            ORDER BY q.i, r.key;
        END $$)" PULLWIRE_FUNCTION_SETTINGS,
+    // The limits make the planner expect one key. For its default of 10 it would scan the whole
+    // index, with all old versions, while the table has fewer live rows than that.
     R"(CREATE OR REPLACE FUNCTION pullwire_replace_rows(
          keys BYTEA[], versions BIGINT[], new_values BYTEA[]) RETURNS void AS $$
        DECLARE changed_count BIGINT;
        BEGIN
          IF new_values[1] <> '' THEN
            UPDATE pullwire_rows SET version = n.v, value = n.new_value
-           FROM unnest(keys, versions, new_values) AS n(k, v, new_value)
+           FROM (SELECT * FROM unnest(keys, versions, new_values) LIMIT cardinality(keys))
+                AS n(k, v, new_value)
            WHERE key = n.k AND version = n.v - 1;
          ELSE
            DELETE FROM pullwire_keys WHERE key = ANY(keys);
-           DELETE FROM pullwire_rows USING unnest(keys, versions) AS n(k, v)
+           DELETE FROM pullwire_rows
+           USING (SELECT * FROM unnest(keys, versions) LIMIT cardinality(keys)) AS n(k, v)
            WHERE key = n.k AND version = n.v - 1;
          END IF;
          GET DIAGNOSTICS changed_count = ROW_COUNT;

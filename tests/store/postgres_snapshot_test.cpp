@@ -12,6 +12,8 @@ constexpr std::uint64_t kVersionCount = 3000;
 class PostgresSnapshot : public StoreTest<PostgresBackend> {
  protected:
   PostgresSnapshot() {
+    // The statistics would count the pages that autovacuum reads. The tests run ANALYZE instead.
+    EXPECT_TRUE(backend_.execute_sql("ALTER TABLE pullwire_rows SET (autovacuum_enabled = off)"));
     connection_.attach(*store_);
     PQclear(PQexec(backup_.get(), "BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE pullwire_rows"));
     EXPECT_TRUE(backend_.execute_sql("ANALYZE pullwire_rows"));
@@ -54,11 +56,15 @@ TEST_F(PostgresSnapshot, AClaimReadsFewPages) {
     run_write(*store_, connection_.make_write({{sequence, sequence + 1}}));
   }
   const char* query = "SELECT pg_stat_get_xact_blocks_fetched('pullwire_rows'::regclass)";
-  ASSERT_TRUE(backend_.begin_transaction());
-  const int page_count = std::stoi(backend_.query_value(query));
-  require_value(backend_.claim_receipts({make_claim(connection_, kVersionCount)}));
-  EXPECT_THAT(std::stoi(backend_.query_value(query)) - page_count,
-              ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
+  // The second claim is planned for a table with many pages and few live rows.
+  for (const std::uint64_t sequence : {kVersionCount, kVersionCount + 1}) {
+    ASSERT_TRUE(backend_.begin_transaction());
+    const int page_count = std::stoi(backend_.query_value(query));
+    require_value(backend_.claim_receipts({make_claim(connection_, sequence)}));
+    EXPECT_THAT(std::stoi(backend_.query_value(query)) - page_count,
+                ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
+    ASSERT_TRUE(backend_.execute_sql("COMMIT; ANALYZE pullwire_rows"));
+  }
 }
 
 TEST_F(PostgresSnapshot, ALockAndAListReadFewPages) {
@@ -66,13 +72,16 @@ TEST_F(PostgresSnapshot, ALockAndAListReadFewPages) {
   for (std::uint64_t version = 1; version <= kVersionCount; ++version) {
     require_success(commit_rows(*store_, {{keys[0], version, std::string(400, 'x')}}));
   }
-  const std::uint64_t page_count = count_pages([&] {
-    const auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
-    require_success(transaction->lock_rows(keys));
-    const auto rows = require_value(transaction->list_rows(std::array{RowRange{"k", "l", 10}}));
-    EXPECT_EQ(rows.at(0).at(0).version, kVersionCount);
-  });
-  EXPECT_THAT(page_count, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
+  for (int round = 0; round < 2; ++round) {
+    const std::uint64_t page_count = count_pages([&] {
+      const auto transaction = require_value(store_->begin_transaction(TransactionKind::write));
+      require_success(transaction->lock_rows(keys));
+      const auto rows = require_value(transaction->list_rows(std::array{RowRange{"k", "l", 10}}));
+      EXPECT_EQ(rows.at(0).at(0).version, kVersionCount);
+    });
+    EXPECT_THAT(page_count, ::testing::AllOf(::testing::Gt(0), ::testing::Lt(20)));
+    ASSERT_TRUE(backend_.execute_sql("ANALYZE pullwire_rows"));
+  }
 }
 
 TEST_F(PostgresSnapshot, ATakeoverFindsItsBlockersWithoutScanningTheTable) {
