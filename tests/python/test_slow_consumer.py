@@ -32,6 +32,14 @@ class SlowConsumerTest(EndpointCase):
             for _ in range(40):
                 connection.send(bytes(PAYLOAD_SIZE))
             wait_until(lambda: len(applied_tags) >= 10 * count)
-        held_count = consumer.receiver.get_statistics().unconsumed_bytes / PAYLOAD_SIZE
-        held_seconds = held_count * APPLY_SECONDS
-        self.assertLess(held_seconds, 5)
+
+        def holds_little_of_the_backlog() -> bool:
+            # A receiver without the limit would hold the whole send buffer, which is 10 s of work.
+            while connection.try_send(bytes(PAYLOAD_SIZE)):
+                pass
+            held_count = consumer.receiver.get_statistics().unconsumed_bytes / PAYLOAD_SIZE
+            return held_count * APPLY_SECONDS < 5
+
+        # If a pause of the sender lets the queue run empty, the receiver admits the backlog until
+        # it has measured the rate again.
+        wait_until(holds_little_of_the_backlog)

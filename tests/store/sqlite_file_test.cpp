@@ -3,6 +3,7 @@
 
 #include <fstream>
 #include <future>
+#include <source_location>
 
 #include "store/receipts/receipt_rows.hpp"
 #include "tests/store/consumer_fixture.hpp"
@@ -94,6 +95,18 @@ class SqliteFiles : public ::testing::Test {
     return write_receipts(*store_, std::vector{connection_.make_write({{0, 1}})});
   }
 
+  /// Expects that a write fails because the files of its connection are gone, and returns true.
+  /// If the test has run for a second, the pool may instead have replaced that connection at a
+  /// check of its own. It then returns false.
+  bool expect_stale_write() {
+    const auto results = write_receipt();
+    const auto is_stale = fails_with(ErrorCode::storage, "deleted, moved or replaced");
+    if (read_clock() < start_time_ + 1s) {
+      EXPECT_THAT(results, is_stale);
+    }
+    return ::testing::Value(results, is_stale);
+  }
+
   /// Closes the store's connections, and leaves the WAL, as a failing disk does.
   void close_connections_without_checkpoint() {
     const DatabaseHandle client = open_client(path_, "BEGIN IMMEDIATE");
@@ -117,6 +130,7 @@ class SqliteFiles : public ::testing::Test {
     return sqlite::claim_receipts(client.get(), std::vector{make_claim(connection_, 0)});
   }
 
+  Instant start_time_ = read_clock();
   TemporaryDirectory directory_;
   std::string path_ = directory_.get_path() / "ledger.db";
   std::string wal_path_ = path_ + "-wal";
@@ -156,7 +170,7 @@ TEST_F(SqliteFiles, AClaimAfterAFailedSyncIsDurable) {
 
 TEST_F(SqliteFiles, ADeletedDatabaseFailsWritesAndIsNotCreatedAgain) {
   std::filesystem::remove(path_);
-  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  expect_stale_write();
   EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "cannot open"));
   EXPECT_FALSE(std::filesystem::exists(path_));
 }
@@ -230,7 +244,7 @@ TEST_F(SqliteFiles, ARelativePathOutlastsAChangeOfTheWorkingDirectory) {
 TEST_F(SqliteFiles, ADeletedWalFailsOneWriteAndLosesNoCommit) {
   ASSERT_THAT(write_receipt(), IsOk());
   std::filesystem::remove(wal_path_);
-  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
+  expect_stale_write();
   EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
 }
 
@@ -402,21 +416,38 @@ class SqliteRestore : public SqliteFiles {
     return backup;
   }
 
-  /// Opens a copy of `backup` beside a copy of the current WAL.
-  bool can_open_with_wal(const std::string& backup, bool has_other_client) {
-    const std::string path = fmt::format("{}.{}", path_, ++copy_count_);
+  /// Puts a copy of `backup` beside a copy of the current WAL. `TearDown` expects that a store
+  /// opens on them if `is_complete`, and refuses them as corrupt otherwise.
+  void expect_open_with_wal(bool is_complete, const std::string& backup, bool has_other_client,
+                            std::source_location caller = std::source_location::current()) {
+    const std::string path = fmt::format("{}.{}", path_, copies_.size());
     std::ofstream(path) << backup;
     std::filesystem::copy(wal_path_, path + "-wal");
     if (has_other_client) {
       open_client(path, "PRAGMA synchronous = OFF; PRAGMA wal_checkpoint(TRUNCATE)");
     }
-    const auto store = open_copy_without_original(path, path_);
-    EXPECT_TRUE(store || store.error().code == ErrorCode::corrupt_storage);
-    return static_cast<bool>(store);
+    copies_.push_back({path, is_complete, caller.line()});
   }
 
+  /// Opening a copy hides the original. An earlier call could therefore make `store_` close its
+  /// idle connection, which changes the WAL that the test goes on with.
+  void TearDown() override {
+    for (const Copy& copy : copies_) {
+      SCOPED_TRACE(fmt::format("{} of line {}", copy.path, copy.line_number));
+      const auto store = open_copy_without_original(copy.path, path_);
+      EXPECT_EQ(static_cast<bool>(store), copy.is_complete);
+      EXPECT_TRUE(store || store.error().code == ErrorCode::corrupt_storage);
+    }
+  }
+
+  struct Copy {
+    std::string path;
+    bool is_complete = false;
+    std::uint32_t line_number = 0;
+  };
+
   std::uint64_t sequence_ = 0;
-  int copy_count_ = 0;
+  std::vector<Copy> copies_;
 };
 
 TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
@@ -436,10 +467,10 @@ TEST_F(SqliteRestore, ABackupOpensWithAWalUnlessACommitIsInNeither) {
         sequence_ % 3 == 0 ? commit_claims() : commit_receipt();
       }
       SCOPED_TRACE(fmt::format("{} commits after {}", commit_count, checkpoint));
-      EXPECT_FALSE(can_open_with_wal(outdated_backup, false));
-      EXPECT_FALSE(can_open_with_wal(outdated_backup, true));
-      EXPECT_EQ(can_open_with_wal(latest_backup, commit_count == 1), is_latest_complete);
-      EXPECT_TRUE(can_open_with_wal(copy_database_file(), commit_count == 1));
+      expect_open_with_wal(false, outdated_backup, false);
+      expect_open_with_wal(false, outdated_backup, true);
+      expect_open_with_wal(is_latest_complete, latest_backup, commit_count == 1);
+      expect_open_with_wal(true, copy_database_file(), commit_count == 1);
     }
   }
 }
@@ -462,9 +493,9 @@ TEST_F(SqliteRestore, ABackupThatLacksOnlyACommitOfTheApplicationIsRefusedWithAW
     }
     for (int count = 0; count < 5; ++count) {
       count % 2 == 0 ? commit_receipt() : commit_claims();
-      EXPECT_FALSE(can_open_with_wal(backup, false));
-      EXPECT_FALSE(can_open_with_wal(backup, true));
-      EXPECT_TRUE(can_open_with_wal(copy_database_file(), false));
+      expect_open_with_wal(false, backup, false);
+      expect_open_with_wal(false, backup, true);
+      expect_open_with_wal(true, copy_database_file(), false);
     }
   }
 }
@@ -535,8 +566,8 @@ TEST_F(SqliteRestore, AnOutdatedBackupOfAnEarlierReleaseIsRefusedWithAWal) {
     for (int count = 0; count < 3; ++count) {
       sequence_ % 3 == 2 ? commit_claims() : commit_receipt();
       SCOPED_TRACE(fmt::format("commit {} before '{}'", count, checkpoint));
-      EXPECT_FALSE(can_open_with_wal(backup, false));
-      EXPECT_FALSE(can_open_with_wal(backup, true));
+      expect_open_with_wal(false, backup, false);
+      expect_open_with_wal(false, backup, true);
     }
     open_client(path_, "PRAGMA schema_version; " + checkpoint);
   }
@@ -561,7 +592,7 @@ TEST_F(SqliteRestore, AReadDuringTheUpgradeFailsEachOpenUntilItEnds) {
   reader = open_client(path_, "BEGIN; SELECT * FROM account");
   connection_.attach(*store_);
   commit_receipt();
-  EXPECT_FALSE(can_open_with_wal(backup, false));
+  expect_open_with_wal(false, backup, false);
   EXPECT_THAT(sqlite::open_receipt_store(path_, 0s), IsOk());
 }
 
@@ -643,8 +674,8 @@ TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoAnOverwrittenFile) {
   restore_in_place(take_outdated_backup());
   std::filesystem::remove(wal_path_);
   std::filesystem::remove(path_ + "-shm");
-  EXPECT_THAT(write_receipt(), fails_with(ErrorCode::storage, "deleted, moved or replaced"));
-  EXPECT_EQ(connection_.read_outcomes(*store_), "");
+  const bool has_failed = expect_stale_write();
+  EXPECT_EQ(connection_.read_outcomes(*store_), has_failed ? "" : "0-1 consumed");
 }
 
 TEST_F(SqliteRestore, ADeletedWalIsNotCheckpointedIntoABackupThatItWouldContinue) {

@@ -31,6 +31,7 @@ struct DirectoryBackend {
 };
 
 /// Opens a copy of a SQLite store as another host would, where `original_path` has no file.
+/// A store that is open on the original may close its idle connections meanwhile.
 inline Result<std::shared_ptr<ReceiptStore>> open_copy_without_original(
     const std::filesystem::path& copy_path, const std::filesystem::path& original_path) {
   const std::string hidden_path = original_path.string() + ".hidden";
