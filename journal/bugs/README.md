@@ -278,6 +278,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 
 | Effect | First test |
 | --- | --- |
+| [After ANALYZE, each write of a small store read all old row versions](row-update-scans-old-versions.md) | `PostgresSnapshot.AClaimReadsFewPages` |
 | [A consumer reported `not_delivered` for a message that a plain receiver had taken](mixed-receivers-false-not-delivered.md) | `MixedReceiversTest` |
 | [The consumer waited for a transaction that it had abandoned](abandoned-transaction-behind-pooler.md) | `ConsumerProgress.AWorkerEndsTheTransactionThatItHasAbandoned` |
 | [The PostgreSQL store used tables that were incomplete](attach-to-incomplete-tables.md) | `PostgresStore.NothingAttachesWhileARestoreIsIncomplete` |
@@ -464,6 +465,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A test's load balancer sent a new session to the old receiver](test-balancer-misroutes-new-session.md) | See the page |
 | [A test's own SQLite connection had no busy timeout](test-connection-has-no-busy-timeout.md) | See the page |
 | [A test caught an exception class that does not exist](test-catches-missing-exception-class.md) | See the page |
+| [Tests failed when a sync or a thread stalled](tests-fail-on-a-stalled-disk.md) | See the page |
 
 ## The command
 
