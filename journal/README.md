@@ -152,6 +152,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The deterministic simulator](simulator.md) | Current |
 | [An oracle that models the disks](simulator-oracle.md) | Current |
 | [The simulator under fenced ownership](simulator-ownership.md) | Current |
+| [Costs in the simulator](simulator-costs.md) | Current |
 | [Bugs that the simulator found](simulator-bugs.md) | Current |
 | [The Spin model of attach, receipts and outcomes](protocol-model.md) | Current |
 | [Fuzzing the state machines through a real peer](fuzzing.md) | Current |

@@ -455,6 +455,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 
 | Effect | First test |
 | --- | --- |
+| [The lab gave its emulator too few shards for small messages](emulator-ignores-replies.md) | `CountsTheRepliesToSmallMessages` |
 | [Six audit runs shared one timeout](audit-cases-share-one-timeout.md) | See the page |
 | [The command's audit could hang a process in its leak check](audit-sigcont-hangs-leak-check.md) | `NodeTest` |
 | [The command's audit sometimes drew no full disk](command-audit-omits-a-fault.md) | See the page |
