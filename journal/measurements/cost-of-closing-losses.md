@@ -29,7 +29,18 @@ The latencies do not differ beyond their ranges. In the only pair without steal,
 | `84cc272b` | 45.0, 44.3, 43.1 | 199, 199, 194 | 533, 657, 568 | 458, 477, 568 | 26, 5, 0.2 |
 
 **The fixes cost about 25 ms of this p99, and the p99 of second 14 has more than doubled in each run.** That is when the killed member returns.
-It was not traced. Two changes could explain it: a group now pauses while one of its connections is fenced or reset, and ordered messages wait for the library's own verdicts.
+Two changes were suspected: a group now pauses while one of its connections is fenced or reset, and ordered messages wait for the library's own verdicts.
+
+A later series on 32 quiet cores had only the kill and 19 s of load. All nine runs were valid.
+
+| Build | Second 8, the kill | Second 14, the return |
+| --- | --- | --- |
+| `8a219a2` | 298, 287, 284 | 303, 231, 285 |
+| `a834db72` | 294, 299, 293 | 348, 256, 346 |
+| The same without any pause of a group | 312, 301, 288 | 309, 362, 252 |
+
+**The doubling did not repeat, and the pause is not its cause.** No run paused a whole group. About 200 returning connections waited for their own verification, for 30 ms in the median and 65 ms at most.
+In every build, the slow messages are those of the returning member, which takes connections while it answers 600 handshakes. The ranges overlap, so three runs neither show nor exclude a cost of some 50 ms.
 
 ## Other costs
 
