@@ -210,6 +210,9 @@ void ObservedSender::handle_completion(const Completion::Data& reported) {
   environment_.trace("S{} hears {} for tag {}", get_index(), to_string(completion.outcome),
                      completion.tag);
   outcome_time_ = environment_.get_elapsed();
+  if (completion.outcome == Outcome::delivered) {
+    connections_[completion.connection_index].delivery_time = outcome_time_;
+  }
   oracle_.record_completion(get_index(), completion);
   schedule_acknowledgement(completion.tag);
 }
@@ -272,6 +275,12 @@ void ObservedSender::handle_event(const Event& event) {
     if (host_.get_config().connections[find_base_index(index)].get_name() != event.peer_name ||
         lab::get_flow_priority(scenario_, index) != event.priority) {
       continue;
+    }
+    // A durable outbox reports an outcome only after a sync, which can take any time.
+    if (event.error && event.error->message.find("makes no progress") != std::string::npos &&
+        !scenario_.durable &&
+        connections_[index].delivery_time > environment_.get_elapsed() - 900ms) {
+      environment_.report_violation("a takeover from a receiver that makes progress");
     }
     oracle_.record_sender_event(get_index(), index, event, host_.is_recovering());
     if (event.kind == EventKind::receipts_lost || event.kind == EventKind::outbox_behind) {

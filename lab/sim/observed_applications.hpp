@@ -67,6 +67,8 @@ class ObservedSender final : public SenderApplication {
     std::deque<PlannedMessage> backlog;
     /// Set by `would_block`, and cleared only by EventKind::writable or a restart.
     bool is_blocked = false;
+    /// The time since t=0 of its latest `delivered`.
+    Duration delivery_time = Duration::min();
   };
 
   std::uint32_t get_index() const { return host_.get_config().gateway; }

@@ -5,12 +5,14 @@
 namespace pullwire {
 namespace {
 
-/// The waits of this many connections can be due to their own messages, and not to the receiver.
+/// The waits of this many senders can be due to their own messages, and not to the receiver.
 constexpr std::size_t kMaxOutlierCount = 3;
 /// A receiver whose transactions are slow has short waits after each commit. A peak must therefore
 /// outlast several such transactions.
 constexpr int kPeakHoldFactor = 4;
 constexpr Duration kMaxPeakHoldTime = 30s;
+/// Outcomes in this many later intervals, all with shorter waits, show that its cause has ended.
+constexpr std::uint32_t kMinProgressCount = 5;
 constexpr Duration kMinFreezeTime = 1s;
 
 /// Returns the wait that `rank` others of `waits` reach or exceed, or 0. Empties `waits`.
@@ -25,11 +27,27 @@ Duration take_wait(std::vector<Duration>& waits, std::size_t rank) {
 
 }  // namespace
 
-Duration DelayReporter::update_peak(Instant now, std::vector<Sample>& peaks, Duration wait) {
+void DelayReporter::add_wait(const void* sender, Duration wait, Duration receiver_wait) {
+  if (std::exchange(last_sender_, sender) != sender || waits_.empty()) {
+    waits_.emplace_back();
+    receiver_waits_.emplace_back();
+  }
+  waits_.back() = std::max(waits_.back(), wait);
+  receiver_waits_.back() = std::max(receiver_waits_.back(), receiver_wait);
+}
+
+Duration DelayReporter::update_peak(Instant now, std::vector<Sample>& peaks, Duration wait) const {
+  for (Sample& peak : peaks) {
+    if (has_outcome_ && ++peak.progress_count == kMinProgressCount) {
+      peak.expiry_time = peak.time + kMinPeakHoldTime;
+    }
+  }
   std::erase_if(peaks,
                 [&](const Sample& peak) { return peak.expiry_time < now || peak.wait <= wait; });
   peaks.push_back(
-      {wait, now + std::clamp(kPeakHoldFactor * wait, kMinPeakHoldTime, kMaxPeakHoldTime)});
+      {.wait = wait,
+       .expiry_time = now + std::clamp(kPeakHoldFactor * wait, kMinPeakHoldTime, kMaxPeakHoldTime),
+       .time = now});
   return peaks.front().wait;
 }
 
@@ -48,6 +66,7 @@ void DelayReporter::finish_interval(Instant now) {
   report_.peak_median_wait = update_peak(now, median_peaks_, median);
   report_.peak_wait =
       update_peak(now, peaks_, std::min(take_wait(receiver_waits_, count / 10), max_wait));
+  has_outcome_ = false;
 
   pauses_.add_pause(now, std::exchange(max_pause_, {}));
   report_.recurring_pause = pauses_.get_recurring_pause(now);

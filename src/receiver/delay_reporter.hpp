@@ -1,4 +1,4 @@
-// Summarizes the waits of a shard's connections and the pauses of its thread.
+// Summarizes the waits of a shard's senders and the pauses of its thread.
 #pragma once
 
 #include <vector>
@@ -13,12 +13,13 @@ class DelayReporter {
   /// Takes how long a datagram or a timer has waited for the thread.
   void add_pause(Duration pause) { max_pause_ = std::max(max_pause_, pause); }
   /// Takes the longest wait of one connection that has had a message in the current interval.
-  /// `receiver_wait` omits what may be due to the sender's uplinks.
-  void add_wait(Duration wait, Duration receiver_wait) {
-    waits_.push_back(wait);
-    receiver_waits_.push_back(receiver_wait);
+  /// `receiver_wait` omits what may be due to the sender's uplinks. Consecutive calls with one
+  /// `sender`, which is only compared, count as one with the longest waits.
+  void add_wait(const void* sender, Duration wait, Duration receiver_wait);
+  void record_outcome(Instant now) {
+    outcome_time_ = now;
+    has_outcome_ = true;
   }
-  void record_outcome(Instant now) { outcome_time_ = now; }
   /// Ends the interval, and starts the next one.
   void finish_interval(Instant now);
 
@@ -31,15 +32,22 @@ class DelayReporter {
   struct Sample {
     Duration wait{};
     Instant expiry_time;
+    /// For a peak: the later intervals with an outcome, and its time.
+    std::uint32_t progress_count = 0;
+    Instant time;
   };
 
   /// Adds `wait` to `peaks`, and returns their maximum.
-  static Duration update_peak(Instant now, std::vector<Sample>& peaks, Duration wait);
+  Duration update_peak(Instant now, std::vector<Sample>& peaks, Duration wait) const;
 
+  /// That of the last entries of `waits_` and `receiver_waits_`.
+  const void* last_sender_ = nullptr;
   std::vector<Duration> waits_;
   std::vector<Duration> receiver_waits_;
   Duration max_pause_{};
   Instant outcome_time_ = Instant::min();
+  /// Whether the current interval has had one.
+  bool has_outcome_ = false;
   /// The end of the latest interval with a long pause.
   Instant resume_time_;
 

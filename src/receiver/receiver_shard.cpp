@@ -221,6 +221,7 @@ void ReceiverShard::run_checks(Instant now) {
     check_sessions(now, *sender);
   }
   context_->delay_reporter.finish_interval(now);
+  context_->move_admission.add_sample(now, context_->get_load(now));
   context_->fenced_verdicts.remove_expired_entries(now);
   context_->fenced_messages.remove_expired_messages(now);
   has_limit_waiters_ = false;

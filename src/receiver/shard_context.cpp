@@ -9,6 +9,16 @@ void ShardContext::push_deliveries() {
   }
 }
 
+ReceiverLoad ShardContext::get_load(Instant now) const {
+  return {.delays = delay_reporter.make_report(now, budget_state.link_rate,
+                                               store_availability.get_check_time()),
+          .link_rate = budget_state.available_link_rate,
+          .delivery_rate = budget_state.delivery_rate,
+          .socket_wait = socket_wait + budget_state.reply_interval,
+          .is_memory_open = budget_state.is_memory_open,
+          .shard_count = budget.get_config().shard_count};
+}
+
 SenderRecord& ShardContext::find_or_create_sender(Instant now, const std::string& sender_name) {
   const auto [entry, is_new] = senders.try_emplace(sender_name);
   if (is_new) {

@@ -12,6 +12,7 @@
 #include "receiver/fleet/fleet_writer.hpp"
 #include "receiver/ownership/connection_record.hpp"
 #include "receiver/ownership/fenced_messages.hpp"
+#include "receiver/ownership/move_admission.hpp"
 #include "receiver/ownership/report_tracker.hpp"
 #include "receiver/ownership/store_availability.hpp"
 #include "receiver/receipts/fenced_verdicts.hpp"
@@ -50,6 +51,7 @@ struct ShardContext {
   /// there.
   Duration socket_wait{};
   DelayReporter delay_reporter;
+  MoveAdmission move_admission;
 
   ShardReport report;
   /// The numbers of the sessions with news for the budget.
@@ -97,6 +99,7 @@ struct ShardContext {
   OutcomesFrame outcomes;
 
   void push_deliveries();
+  ReceiverLoad get_load(Instant now) const;
   /// Also wakes it.
   SenderRecord& find_or_create_sender(Instant now, const std::string& sender_name);
   /// Returns null if this receiver has no ownership of the connection, current or just ended.

@@ -174,6 +174,86 @@ TEST_F(MemberChoiceTest, OnlyFastMemberDoesNotGetAllConnectionsAtOnce) {
   EXPECT_GE(count_connections(0), 3 * kGatewayCount);
 }
 
+TEST_F(MemberChoiceTest, FullLinksOfUnevenSizesMoveNothing) {
+  config_.scenario.aggregators.link_bits_per_second = 8e6;
+  config_.scenario.aggregators.link_buffer_bytes = 64_KiB;
+  set_link_rate(1s, 30s, 1);
+  start_world();
+  run_load(5s, 210ms, 16_KiB);
+  const std::uint32_t initial_count = count_moves();
+  run_load(15s, 210ms, 16_KiB);
+  EXPECT_EQ(count_moves(), initial_count);
+}
+
+TEST_F(MemberChoiceTest, SlowMemberThatMakesProgressIsDrainedWithoutARepeat) {
+  start_world();
+  get_receiver().access_behavior().hold_time = {700ms, 800ms};
+  run_load(6s, 200ms);
+  EXPECT_EQ(count_connections(0), 0U);
+  expect_all_delivered_once(5s);
+}
+
+TEST_F(MemberChoiceTest, MemberThatHangsSoonAfterAnOutageLosesItsLoad) {
+  start_world();
+  for (const bool is_receiving : {false, true}) {
+    for (ObservedReceiver& receiver : world_->get_receivers()) {
+      receiver.access_behavior().is_receiving = is_receiving;
+    }
+    run_load(is_receiving ? 4s : 8s, 200ms);
+  }
+  get_receiver().access_behavior().is_receiving = false;
+  run_load(2s, 200ms);
+  EXPECT_EQ(count_connections(0), 0U);
+  get_receiver().access_behavior() = {};
+}
+
+TEST_F(MemberChoiceTest, RateCapDoesNotHideAHungApplication) {
+  start_world();
+  for (std::uint32_t sender = 0; sender < kGatewayCount; ++sender) {
+    set_policy(sender, {.rate_cap = 100'000'000});
+  }
+  get_receiver().access_behavior().is_receiving = false;
+  run_load(4s, 200ms);
+  EXPECT_EQ(count_connections(0), 0U);
+  get_receiver().access_behavior() = {};
+}
+
+TEST_F(MemberChoiceTest, ReturnTransfersNoMessageTwice) {
+  config_.scenario.gateways.assign(kGatewayCount, {.paths = {make_path(20ms, 8)}});
+  start_world();
+  world_->kill_receiver(0);
+  run_load(1s, 200ms);
+  const std::uint64_t initial_size = get_offered_bytes(0);
+  send_messages(0, 12, 1_MiB);
+  world_->start_receiver(0);
+  world_->finish_work(30s);
+  EXPECT_EQ(count_connections(0), kGatewayCount);
+  EXPECT_LT(get_offered_bytes(0) - initial_size, 13'700'000U);
+}
+
+TEST_F(MemberChoiceTest, MessageThatHangsEveryApplicationStaysAtTwoMembersThroughReconnects) {
+  config_.scenario.aggregators.count = 5;
+  start_world();
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior().is_settling = false;
+  }
+  send_messages(0, 1, 100);
+  for (int round = 0; round < 3; ++round) {
+    world_->run_for(15s);
+    world_->get_store(0)->restart();
+  }
+  // Each restart ends the ownership, and the same member then hands the message over again.
+  EXPECT_EQ(
+      std::ranges::count_if(world_->get_receivers(),
+                            [](ObservedReceiver& receiver) {
+                              return receiver.get_host().collect_statistics().unconsumed_bytes != 0;
+                            }),
+      2);
+  for (ObservedReceiver& receiver : world_->get_receivers()) {
+    receiver.access_behavior() = {};
+  }
+}
+
 TEST_F(MemberChoiceTest, LanesWidenWithOneMoveEachAlthoughTheStartIsUneven) {
   constexpr std::uint32_t kLaneCount = 8;
   config_.scenario.durable = true;

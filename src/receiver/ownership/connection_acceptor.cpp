@@ -122,6 +122,13 @@ void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, Con
                  : accepted.error();
     handler(time, current, reply ? reply : report_refusal(sender.name, reply.error()));
   };
+  if (status && request->is_diagnostic && request->move_request) {
+    if (const std::optional<Duration> delay = context_.move_admission.admit_move(
+            now, *request->move_request, context_.get_load(now))) {
+      finish(now, *request, AcceptedAttach{.reply = {.move_retry_delay = delay}});
+      return;
+    }
+  }
   if (status) {
     status = attaches_.add_attach(now, sender, std::move(*request), finish);
   }

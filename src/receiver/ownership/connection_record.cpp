@@ -706,7 +706,7 @@ void ConnectionRecord::handle_end(Instant now) {
     revoke_messages(now);
     context_.tag_writer.release_reservation(*this);
   } else if (is_drain_requested_) {
-    detach_sender(now, {ErrorCode::closed, "the connection is drained"});
+    detach_sender(now, {ErrorCode::closed, kDrainedText});
   }
   check_replaced_sender(now);
 }

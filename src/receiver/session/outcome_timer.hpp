@@ -28,10 +28,13 @@ class OutcomeTimer {
     }
   }
 
+  /// Returns the present wait, or nothing if no message waits.
+  std::optional<Duration> get_wait(Instant now) const {
+    return oldest_ ? std::optional(now - oldest_->time) : std::nullopt;
+  }
   /// Returns the longest wait since the previous call, or nothing if no message has waited.
   std::optional<Duration> take_wait(Instant now) {
-    return std::max(std::exchange(max_wait_, {}),
-                    oldest_ ? std::optional(now - oldest_->time) : std::nullopt);
+    return std::max(std::exchange(max_wait_, {}), get_wait(now));
   }
 
  private:

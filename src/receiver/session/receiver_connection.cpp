@@ -359,8 +359,11 @@ bool ReceiverConnection::is_throttled(Instant now) const {
   const SenderPolicy& policy = sender_.policy;
   const bool is_quota_used =
       policy.memory_quota != 0 && sender_.reserved_bytes > policy.memory_quota / 2;
-  return policy.paused || policy.rate_cap != 0 || is_quota_used || context_.memory.is_paused() ||
-         record_->is_held() || record_->waits_for_retry(now);
+  // Neither limit delays a message that has arrived.
+  const bool is_limited = (policy.rate_cap != 0 || is_quota_used) &&
+                          outcome_timer_.get_wait(now).value_or(Duration()) < kSlowWait;
+  return policy.paused || is_limited || context_.memory.is_paused() || record_->is_held() ||
+         record_->waits_for_retry(now);
 }
 
 void ReceiverConnection::report_wait(Instant now, bool is_congested) {
@@ -381,7 +384,7 @@ void ReceiverConnection::report_wait(Instant now, bool is_congested) {
   const Duration oldest_age =
       status_.oldest_age + (is_oldest_pending ? now - status_time_ : Duration());
   const Duration wait = std::clamp(oldest_age, receiver_wait, max_wait);
-  context_.delay_reporter.add_wait(wait, is_congested ? wait : receiver_wait);
+  context_.delay_reporter.add_wait(&sender_, wait, is_congested ? wait : receiver_wait);
 }
 
 ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {

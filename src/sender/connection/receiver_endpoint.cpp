@@ -42,14 +42,14 @@ bool ReceiverEndpoint::has_several_hosts() const {
 
 ReceiverState ReceiverEndpoint::get_state(Instant now) const {
   if (!session_) {
-    return {};
+    return {.name = receiver_.name};
   }
   ReceiverState state{
+      .name = receiver_.name,
       .is_answering = session_->is_answering(),
       .has_working_store = store_monitor_.get_recovery_time() <= now - kStoreRecoverySpread,
       .delays = session_->get_delays(),
       .report_time = receive_time_,
-      .output_delay = session_->get_output_delay(),
       .uplink_rate = session_->get_paths().get_offered_rate()};
   for (const Attachment* attachment : attachments_) {
     state.connection_wait = std::max(state.connection_wait, attachment->wait_meter.get_wait(now));

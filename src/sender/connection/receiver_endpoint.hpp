@@ -4,6 +4,7 @@
 #include "sender/connection/attachment.hpp"
 #include "sender/connection/failover_policy.hpp"
 #include "sender/connection/handshake_limiter.hpp"
+#include "sender/connection/move_policy.hpp"
 #include "sender/connection/reset_detector.hpp"
 #include "sender/connection/response_timeout.hpp"
 #include "sender/connection/store_monitor.hpp"
@@ -40,17 +41,9 @@ class ReceiverEndpoint {
   /// Requires a session. The next packet counts as a pause for as long as it is later than
   /// `due_time`, even if all connections have left by then.
   void expect_answer(Instant due_time) { answer_due_time_ = std::min(answer_due_time_, due_time); }
-  /// Until `end_time`, only the connections whose primary is `primary` may leave a slow receiver
-  /// for this one.
-  void reserve_moves(const ReceiverEndpoint& primary, Instant end_time) {
-    reservation_end_time_ = end_time;
-    reserving_primary_name_ = primary.receiver_.name;
-  }
-  /// Returns from when a connection whose primary is `primary` may do so.
-  Instant get_reservation_end_time(const ReceiverEndpoint& primary) const {
-    return primary.receiver_.name == reserving_primary_name_ ? Instant::min()
-                                                             : reservation_end_time_;
-  }
+  /// The receiver has refused a move. Until `time`, no connection asks to leave a slow one for it.
+  void postpone_moves(Instant time) { move_retry_time_ = time; }
+  bool has_refused_move(Instant now) const { return now < move_retry_time_; }
   /// Has no report while there is no session.
   const StoreMonitor& get_store_monitor() const { return store_monitor_; }
   /// Tells the receiver, and ends every attachment that has been requested.
@@ -140,9 +133,7 @@ class ReceiverEndpoint {
   /// See `expect_answer`.
   Instant answer_due_time_ = kNever;
   Instant detach_time_;
-  /// See `reserve_moves`.
-  Instant reservation_end_time_ = Instant::min();
-  std::string reserving_primary_name_;
+  Instant move_retry_time_ = Instant::min();
   bool is_silent_ = false;
   StoreMonitor store_monitor_;
   ResetDetector reset_detector_;

@@ -52,7 +52,8 @@ class SenderConnection {
   /// Returns whether it transmits to a working receiver and has no reason to leave it.
   /// `update_state` then neither depends on another endpoint nor changes one.
   bool is_steady() const {
-    return is_transmitting() && count_return_targets() == 0 && failover_detector_.is_trusted() &&
+    return is_transmitting() && count_return_targets() == 0 && !move_probe_.attachment &&
+           failover_detector_.is_trusted() &&
            !get_current_endpoint().get_store_monitor().has_failed();
   }
   PollSchedule::Activity get_activity() const {
@@ -124,9 +125,9 @@ class SenderConnection {
   /// a receiver that `ranking` lacks.
   void set_ranking(Instant now, const Ranking& ranking);
   /// Ends the backoff before its next return.
-  void allow_return(Instant now) { policy_.allow_return(now); }
-  /// See `FailoverPolicy::postpone_moves`.
-  void postpone_moves(Instant time) { policy_.postpone_moves(time); }
+  void allow_return(Instant now) { move_policy_.allow_return(now); }
+  /// See `MovePolicy::postpone_moves`.
+  void postpone_moves(Instant time) { move_policy_.postpone_moves(time); }
   /// While it is deferred, it starts no attach.
   void set_attach_deferred(bool is_deferred) { is_attach_deferred_ = is_deferred; }
   bool is_attach_deferred() const { return is_attach_deferred_; }
@@ -162,14 +163,31 @@ class SenderConnection {
     /// It has the reply, but may not transmit yet.
     paused,
     connected,
-    /// The receiver has been asked to drain, for a move to `target_index_`.
+    /// The receiver has been asked to drain, for the move in `drain_`.
     draining,
+  };
+  /// The diagnostic attach that asks the receiver at `index` to admit `request`.
+  struct MoveProbe {
+    std::optional<Attachment> attachment;
+    std::size_t index = 0;
+    MoveRequest request;
+    /// Set while an admitted return waits for the outcomes of the messages that are under way.
+    std::optional<Instant> flush_deadline;
+  };
+  struct Drain {
+    std::size_t target_index = 0;
+    Instant start_time;
+    /// When it is withdrawn.
+    Instant deadline;
+    /// Only then may it become a takeover.
+    bool is_source_slow = false;
   };
 
   /// Returns whether the standbys or addresses may lead to more than one running receiver.
   bool has_alternatives() const;
   void start_attachment(Instant now, std::optional<Attachment>& attachment,
-                        ReceiverEndpoint& endpoint, bool is_diagnostic);
+                        ReceiverEndpoint& endpoint, bool is_diagnostic,
+                        const std::optional<MoveRequest>& move_request = {});
   /// Returns the time that each of several receivers gets to answer a handshake.
   Duration get_rotation_timeout(std::size_t round) const;
   bool is_ranked() const { return candidate_count_ != 0; }
@@ -183,7 +201,14 @@ class SenderConnection {
     }
     return receiver_index_ != 0 && (is_ranked() || !is_removed_) ? 1 : 0;
   }
-  void stop_return_probe(Instant now, const Error& error);
+  void start_move_probe(Instant now, MoveProbe& probe, std::size_t index,
+                        const MoveRequest& request);
+  void stop_move_probe(Instant now, MoveProbe& probe);
+  void stop_move_probes(Instant now);
+  /// `probe` has a reply. Returns whether its receiver has admitted the move, and still suits.
+  bool is_move_admitted(Instant now, const MoveProbe& probe) const;
+  /// `probe` has a reply. Begins the drain, or returns when its receiver may be asked again.
+  std::optional<Instant> finish_move_probe(Instant now, MoveProbe& probe);
   /// After a return that has not happened, selects the next target. Only a whole round backs off.
   void postpone_return(Instant now);
   /// `index` is that of the receiver that the event concerns.
@@ -215,12 +240,10 @@ class SenderConnection {
   std::optional<std::size_t> find_open_alternative() const;
   void detach_from_receiver(Instant now, const Error& error);
   bool is_transmitting() const { return state_ == State::connected && find_attachment(); }
-  /// These are the inputs of `policy_`.
   PendingMessages get_pending_messages(Instant now);
-  std::vector<ReceiverState> list_receiver_states(Instant now) const;
   bool is_receiver_slow(Instant now);
-  void apply_decision(Instant now, const FailoverDecision& decision);
-  void begin_drain(Instant now, std::size_t target_index, bool is_forced);
+  /// See `MovePolicy::plan_move`.
+  std::optional<MoveRequest> plan_move(Instant now, std::size_t index);
   Duration draw_jitter(Duration maximum);
 
   /// These return when they should next be called.
@@ -229,7 +252,9 @@ class SenderConnection {
   /// Sets `target_index` if it has ended the attachment for a move to that receiver.
   Instant check_store(Instant now, std::optional<std::size_t>& target_index);
   Instant check_return(Instant now);
-  Instant finish_return_probe(Instant now, const PendingMessages& messages);
+  Instant check_move(Instant now);
+  /// Returns `now` once the drain of an admitted return may begin.
+  Instant check_flush(Instant now);
   Instant check_drain(Instant now);
 
   SenderContext& context_;
@@ -284,6 +309,7 @@ class SenderConnection {
   Instant resume_time_;
   FailoverDetector failover_detector_;
   FailoverPolicy policy_;
+  MovePolicy move_policy_;
   StoreFailover store_failover_;
   /// The start of the first attach that this receiver's store has refused since the latest reply.
   std::optional<Instant> refused_attach_time_;
@@ -293,17 +319,14 @@ class SenderConnection {
   /// Counts the short attachments in a row that another receiver has fenced.
   std::uint32_t fenced_count_ = 0;
 
-  /// At a standby: the diagnostic attach that asks whether a preferred receiver can take the
-  /// connection, and the index of that receiver or of the next one to ask.
-  std::optional<Attachment> return_probe_;
-  std::size_t return_index_ = 0;
-  /// When that probe may next ask for a DelayReport.
-  Instant report_request_time_;
-
-  std::size_t target_index_ = 0;
-  /// When a drain is abandoned or, if it is forced, becomes a takeover.
-  Instant drain_deadline_;
-  bool is_drain_forced_ = false;
+  /// For a move from a slow receiver.
+  MoveProbe move_probe_;
+  /// For a return. Without an attachment, its index is that of the next receiver to ask.
+  MoveProbe return_probe_;
+  /// The latest of the attachment, even if it was withdrawn.
+  std::optional<Drain> drain_;
+  /// After a withdrawal, when the next move may be planned.
+  Instant drain_retry_time_ = Instant::min();
 };
 
 }  // namespace pullwire

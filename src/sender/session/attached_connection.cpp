@@ -31,9 +31,16 @@ std::uint64_t find_unstored_after(const SendQueue& queue, Instant time) {
 
 }  // namespace
 
+void AttachedConnection::stop_new_messages() {
+  end_sequence_ = std::min(queue_.get_announced_sequence(),
+                           window_.is_open ? kMaxCounter : window_.admitted_sequence);
+}
+
 std::uint64_t AttachedConnection::get_sendable_end() const {
+  const std::uint64_t end_sequence =
+      window_.is_open ? end_sequence_ : std::min(window_.admitted_sequence, end_sequence_);
   const std::uint64_t end =
-      window_.is_open ? UINT64_MAX : queue_.get_position(window_.admitted_sequence);
+      end_sequence == kMaxCounter ? UINT64_MAX : queue_.get_position(end_sequence);
   const IntervalSet& missing = queue_.get_missing_payloads();
   return missing.empty() ? end : std::min(end, queue_.get_position(missing.front().begin));
 }
@@ -255,7 +262,7 @@ bool AttachedConnection::write_report(Instant now, ByteWriter& writer) const {
 }
 
 bool AttachedConnection::is_waiting_list_due() const {
-  if (window_.is_open || !can_send()) {
+  if (window_.is_open || !can_send() || end_sequence_ != kMaxCounter) {
     return false;
   }
   const std::uint64_t first = std::max(window_.admitted_sequence, queue_.get_first_sequence());

@@ -35,6 +35,13 @@ class AttachedConnection {
   std::uint64_t get_outcome_index() const { return received_outcomes_.find_absent(0); }
   void set_mode(Mode mode) { mode_ = mode; }
   bool is_draining() const { return mode_ == Mode::draining; }
+  /// From now on it begins no further message, so that a move finds none under way.
+  void stop_new_messages();
+  void resume_new_messages() { end_sequence_ = kMaxCounter; }
+  /// Returns whether a message that it may still transmit has no outcome.
+  bool has_begun_messages() const {
+    return queue_.find_pending_message({0, end_sequence_}) != nullptr;
+  }
   /// These set the fields of ConnectionStatusFrame.
   void acknowledge_loss() { is_acknowledgement_due_ |= !std::exchange(acknowledges_loss_, true); }
   void set_lease_extension(Duration extension) { lease_extension_ = extension; }
@@ -156,6 +163,8 @@ class AttachedConnection {
   RingBuffer<Announcement> announcements_;
   std::optional<DetachFrame> detach_;
   Mode mode_ = Mode::active;
+  /// See `stop_new_messages`.
+  std::uint64_t end_sequence_ = kMaxCounter;
   bool has_requested_drain_ = false;
   bool acknowledges_loss_ = false;
   bool is_acknowledgement_due_ = false;

@@ -1,0 +1,61 @@
+#include "receiver/ownership/move_admission.hpp"
+
+#include <algorithm>
+
+namespace pullwire {
+namespace {
+
+/// Bounds the attaches of a receiver, and with them its share of the database's time.
+constexpr int kMaxMovesPerSettlingTime = 128;
+/// The base wait rises by the elapsed time divided by this.
+constexpr int kBaseWaitDivisor = 100;
+/// A receiver whose datagrams wait longer has no CPU time to spare.
+constexpr Duration kMaxSocketWait = 10ms;
+/// The part of the link that a rebalancing move may fill.
+constexpr double kMaxLinkUtilization = 0.9;
+/// The application's capacity is not known, so rebalancing adds at most this part of the load.
+constexpr double kMaxLoadGrowth = 0.25;
+/// The part of the link that a busy receiver gives to the other moves.
+constexpr double kMinLinkShare = 0.125;
+
+}  // namespace
+
+void MoveAdmission::add_sample(Instant now, const ReceiverLoad& load) {
+  const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kLastingWaitPeriod);
+  delivery_rate_ +=
+      (load.delivery_rate - delivery_rate_) * to_seconds(elapsed) / to_seconds(kLastingWaitPeriod);
+  if (load.delays.idle_time < elapsed) {
+    base_wait_ = std::min(base_wait_ + elapsed / kBaseWaitDivisor, load.delays.peak_wait);
+  }
+}
+
+bool MoveAdmission::has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const {
+  return load.is_memory_open && load.delays.peak_wait <= 2 * base_wait_ + kSlowWait &&
+         delivery_rate_ + static_cast<double>(request.rate) <= kMaxLinkUtilization * load.link_rate;
+}
+
+std::optional<Duration> MoveAdmission::admit_move(Instant now, const MoveRequest& request,
+                                                  const ReceiverLoad& load) {
+  const Duration settling_time =
+      std::min(kLastingWaitPeriod + 2 * load.delays.peak_wait, kMaxMoveRetryDelay);
+  const bool is_rebalancing = request.kind == MoveKind::rebalancing;
+  if (reservation_end_time_ >= now + settling_time || !request.accepts_waits(load.delays) ||
+      load.delays.idle_time > request.max_idle_time ||
+      (request.kind != MoveKind::required && load.socket_wait > kMaxSocketWait) ||
+      (is_rebalancing && !has_spare_capacity(request, load))) {
+    return settling_time;
+  }
+  const auto rate = static_cast<double>(request.rate);
+  const double spare_rate = std::max({kMaxLinkUtilization * load.link_rate - delivery_rate_,
+                                      is_rebalancing ? 0 : kMinLinkShare * load.link_rate, 1.0});
+  const double share = std::max(
+      {1.0 / kMaxMovesPerSettlingTime,
+       (rate + static_cast<double>(request.backlog_size) / to_seconds(settling_time)) / spare_rate,
+       is_rebalancing ? rate / kMaxLoadGrowth / std::max(delivery_rate_, 1.0) : 0});
+  reservation_end_time_ =
+      std::max(reservation_end_time_, now) +
+      from_seconds(to_seconds(settling_time) * std::min(share * load.shard_count, 2.0));
+  return std::nullopt;
+}
+
+}  // namespace pullwire

@@ -1,0 +1,44 @@
+// Decides which voluntary moves a shard admits. See journal/move-admission.md.
+#pragma once
+
+#include <optional>
+
+#include "wire/move_request.hpp"
+
+namespace pullwire {
+
+/// The state of the receiver that a decision depends on.
+struct ReceiverLoad {
+  DelayReport delays;
+  /// The present link estimate and what arrives, in bytes per second, over all shards.
+  double link_rate = 0;
+  double delivery_rate = 0;
+  /// See ShardContext::socket_wait.
+  Duration socket_wait{};
+  bool is_memory_open = true;
+  std::uint32_t shard_count = 1;
+};
+
+/// The waits and rates show the effect of a move only after a *settling time*. Each admitted move
+/// therefore reserves a part of that time, and no move is admitted while all of it is reserved.
+class MoveAdmission {
+ public:
+  /// Call it at regular intervals.
+  void add_sample(Instant now, const ReceiverLoad& load);
+  /// Returns nothing if the move is admitted, and otherwise when its sender may ask again.
+  std::optional<Duration> admit_move(Instant now, const MoveRequest& request,
+                                     const ReceiverLoad& load);
+
+ private:
+  /// Returns whether no queue stands in front of the link, the memory or the application.
+  bool has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const;
+
+  Instant sample_time_;
+  /// The smoothed `ReceiverLoad::delivery_rate`.
+  double delivery_rate_ = 0;
+  /// The peak wait without a queue. It is a minimum that rises slowly.
+  Duration base_wait_ = kMaxReportedDelay;
+  Instant reservation_end_time_;
+};
+
+}  // namespace pullwire
