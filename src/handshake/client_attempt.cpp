@@ -98,7 +98,9 @@ Instant ClientAttempt::poll_transmit(Instant now, TransmitQueue& output) {
 }
 
 bool ClientAttempt::can_resume(Instant now) const {
-  return state_id_ == 0 && !has_response() && !is_finished_ && now < start_time_ + kMaxResumeAge;
+  // A busy receiver keeps the hello in its queue, so a new attempt would only add work.
+  return !is_request_exposed_ && !result_ && !is_finished_ && now < start_time_ + kMaxResumeAge &&
+         now < response_time_.value_or(now) + kSilenceTimeout;
 }
 
 void ClientAttempt::resume(Instant now, std::span<const std::byte> request) {

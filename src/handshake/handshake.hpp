@@ -79,8 +79,8 @@ class ClientHandshake {
   virtual void report_refusal() {}
   /// Returns the `client_id` that answers to it carry, if it has one.
   virtual std::optional<std::uint64_t> get_client_id() const { return std::nullopt; }
-  /// Whether no server has state that the handshake knows of. It may then rest without calls, and
-  /// `resume` later with another request, which repeats no TLS work at either end.
+  /// Whether no server can have its request, and none has gone silent. It may then rest without
+  /// calls, and `resume` later with another request, which repeats no TLS work at either end.
   virtual bool can_resume(Instant /*now*/) const { return false; }
   virtual void resume(Instant /*now*/, const std::vector<std::byte>& /*request*/) {}
   /// Call it before the first `poll_transmit`. `policy` outlives the handshake.

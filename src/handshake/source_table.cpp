@@ -65,7 +65,7 @@ void SourceTable::add_work(const Address& remote, std::uint64_t client_id, bool 
   const Prefix prefix = get_prefix(remote);
   Source& source = sources_.at(prefix);
   if (source.work.empty()) {
-    work_order_.push_back(prefix);
+    work_order_.insert(has_begun ? work_order_.begin() : work_order_.end(), prefix);
   }
   source.work.insert(has_begun ? source.work.begin() : source.work.end(), client_id);
 }

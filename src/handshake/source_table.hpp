@@ -32,7 +32,8 @@ class SourceTable {
   std::optional<std::uint64_t> find_excess_handshake(const Address& remote) const;
 
   /// Does nothing if the handshake is already queued. With `has_begun` it precedes the hellos of
-  /// its source, so that an overloaded server finishes handshakes before it begins others.
+  /// its source, and all other sources if its own has no other work. An overloaded server thus
+  /// finishes handshakes before it begins others.
   void add_work(const Address& remote, std::uint64_t client_id, bool has_begun = false);
   bool has_work() const { return !work_order_.empty(); }
   /// Serves sources in round robin, and each source's handshakes in order of arrival.

@@ -1,4 +1,5 @@
 #include "handshake/address_token.hpp"
+#include "handshake/source_table.hpp"
 #include "tests/handshake/handshake_fixture.hpp"
 
 namespace pullwire {
@@ -84,6 +85,38 @@ TEST_F(Flood, StalledHandshakesOfManySourcesAreReplaced) {
   const TestClient& client = small.add_client(client_engine, "receiver");
   small.run_for(2400ms);
   EXPECT_TRUE(has_succeeded(client));
+}
+
+TEST_F(Flood, HandshakeThatWaitsForAFullServerContinuesWithAnotherRequest) {
+  for (std::uint32_t host = 0; host < 100; ++host) {
+    start_stalled_handshake(make_route(host), true);
+  }
+  const TestClient& client = small.add_client(client_engine, "receiver", {std::byte{1}});
+  small.run_for(1s);
+  ASSERT_TRUE(client.handshake->has_response());
+  EXPECT_FALSE(client.handshake->can_resume(small.now + 2s));
+  ASSERT_TRUE(client.handshake->can_resume(small.now));
+  client.handshake->resume(small.now, {std::byte{2}});
+  small.is_replying = false;
+  small.run_for(2s);
+  ASSERT_EQ(small.incoming.size(), 1U);
+  EXPECT_EQ(small.incoming.front().request, std::vector{std::byte{2}});
+  // The server has that request.
+  EXPECT_FALSE(client.handshake->can_resume(small.now));
+}
+
+TEST_F(Flood, BegunHandshakePrecedesTheHellosOfOtherSources) {
+  SourceTable table;
+  for (std::uint32_t id = 1; id <= 3; ++id) {
+    table.add_handshake(make_route(id).remote, {small.now, id});
+    table.add_work(make_route(id).remote, id, id == 3);
+  }
+  // A source that has other work keeps its turn.
+  table.add_handshake(make_route(2).remote, {small.now, 4});
+  table.add_work(make_route(2).remote, 4, true);
+  for (const std::uint64_t expected_id : {3, 1, 4, 2}) {
+    EXPECT_EQ(table.take_work(), expected_id);
+  }
 }
 
 TEST_F(Flood, ManySendersBehindOneAddressAllConnect) {
