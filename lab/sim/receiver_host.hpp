@@ -90,6 +90,8 @@ class ReceiverHost final : public Host {
   void resume_store();
   /// Sets what `authorize` returns for each later handshake.
   void set_admission(Status admission) { admission_ = std::move(admission); }
+  /// While it is true, `authorize` never returns for a new handshake.
+  void set_authorize_blocked(bool is_blocked) { is_authorize_blocked_ = is_blocked; }
   void wake_application() { application_thread_.wake(); }
   /// Calls `finish` after a thread of the process has computed for `cpu_time`.
   void run_computation(Duration cpu_time, Callback finish);
@@ -196,6 +198,7 @@ class ReceiverHost final : public Host {
   Duration extra_store_delay_{};
   bool is_store_paused_ = false;
   Status admission_;
+  bool is_authorize_blocked_ = false;
 };
 
 }  // namespace pullwire::sim

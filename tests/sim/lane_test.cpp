@@ -170,6 +170,16 @@ TEST_F(LaneTest, IdleLanesOnABackupUplinkLeaveADrainingMemberPastManyThatRefuse)
   EXPECT_THAT(list_owners(), Each(2U));
 }
 
+TEST_F(LaneTest, LanesWaitForOneTimeoutAtAMemberWhoseAuthorizeBlocks) {
+  start_with_members({0, 1, 2});
+  ReceiverHost& preferred = get_receiver(list_owners().front()).get_host();
+  preferred.set_authorize_blocked(true);
+  restart_sender();
+  run_load(100ms);
+  expect_all_delivered_once(22s);
+  preferred.set_authorize_blocked(false);
+}
+
 TEST_F(LaneTest, OverloadOfTheMembersDoesNotWiden) {
   config_.scenario.aggregators.link_bits_per_second = 8000e6;
   lab::Event& event = add_event(lab::EventKind::set_link, 14s, 3s);
