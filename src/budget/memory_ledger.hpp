@@ -167,6 +167,7 @@ class MemoryLedger {
   }
   /// Returns the factor on the turn of a session with `pending_bytes`. It is 1 outside a recovery.
   double get_turn_factor(std::uint64_t pending_bytes) const;
+  double get_max_turn_factor() const { return get_turn_factor(UINT64_MAX); }
   /// Notes a sender name that holds no memory and waits for some.
   void report_excluded_sender(Instant now) { exclusion_time_ = now; }
   Instant get_exclusion_time() const { return exclusion_time_; }

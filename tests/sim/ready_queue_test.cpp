@@ -53,6 +53,25 @@ TEST_F(ReadyQueueTest, MessagesThatFitKeepTheOrderOfArrival) {
   EXPECT_TRUE(queue_.empty());
 }
 
+TEST_F(ReadyQueueTest, TurnOfARecoveryTakesTheMessagesThatItsSenderHadAtItsStart) {
+  queue_.set_turn_batch_count(8);
+  push_deliveries("aaaaabbbbbb");
+  EXPECT_EQ(take_batch(3), "aaa");
+  push_deliveries("aaa");
+  EXPECT_EQ(take_batch(3), "aab");
+  EXPECT_EQ(take_batch(3), "bbb");
+  EXPECT_EQ(take_batch(3), "bba");
+}
+
+TEST_F(ReadyQueueTest, TurnOfARecoveryIsLimitedInBatchesAndBySenderLimits) {
+  queue_.set_turn_batch_count(2);
+  push_deliveries("aaaaaaaaaaaabbbbbbbbb");
+  EXPECT_EQ(take_batch(3), "aaa");
+  EXPECT_EQ(take_batch(3), "aaa");
+  EXPECT_EQ(take_batch(3), "bbb");
+  EXPECT_EQ(take_batch(3, {{"b", 1}}), "baa");
+}
+
 TEST_F(ReadyQueueTest, BacklogsTakeTurnsOfOneBatch) {
   push_deliveries("aaaaaaabbbbbbb");
   EXPECT_EQ(take_batch(3), "aaa");

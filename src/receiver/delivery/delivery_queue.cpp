@@ -118,6 +118,7 @@ void DeliveryQueue::pop_deliveries(Instant now, const PopRequest& request, Deliv
       partition.is_retry_turn = false;
     }
     merge_ready(partition, std::move(due));
+    partition.ready.set_turn_batch_count(static_cast<std::size_t>(memory_.get_max_turn_factor()));
     partition.ready.select_deliveries(selected_count, request.sender_limits,
                                       partition.has_slow_batches);
     pop_ready(now, request, handed);

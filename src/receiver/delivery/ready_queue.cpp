@@ -166,6 +166,23 @@ void ReadyQueue::take_turn(Backlog& backlog, std::size_t turn_size) {
   }
 }
 
+bool ReadyQueue::continue_turn(Backlog& backlog, std::size_t count,
+                               const SenderBatchLimits* limits) {
+  const std::size_t free_count = count - selection_.size();
+  const std::size_t allowed_count = limit_turn(limits, backlog.sender_name, free_count);
+  std::size_t turn_size = std::exchange(backlog.remaining_turn_size, 0);
+  if (turn_batch_count_ <= 1 || allowed_count < free_count) {
+    turn_size = allowed_count;
+  } else if (turn_size == 0) {
+    turn_size = std::min(backlog.size() + backlog.borrowed_count, turn_batch_count_ * count);
+  }
+  take_turn(backlog, std::min(turn_size, allowed_count));
+  if (selection_.size() == count && backlog.size() != 0) {
+    backlog.remaining_turn_size = turn_size - std::min(turn_size, allowed_count);
+  }
+  return backlog.remaining_turn_size != 0;
+}
+
 void ReadyQueue::select_deliveries(std::size_t count, const SenderBatchLimits* limits,
                                    bool separates_urgent) {
   batch_size_ = std::max<std::size_t>(count, 1);
@@ -198,7 +215,9 @@ void ReadyQueue::select_deliveries(std::size_t count, const SenderBatchLimits* l
   promote_short_backlogs(count - selection_.size());
   for (std::size_t turns = rotation_.size(); turns > 0 && selection_.size() < count; --turns) {
     Backlog& backlog = rotation_.front();
-    take_turn(backlog, limit_turn(limits, backlog.sender_name, count - selection_.size()));
+    if (continue_turn(backlog, count, limits)) {
+      break;
+    }
     if (backlog.is_finished()) {
       erase_backlog(rotation_.begin());
     } else {

@@ -44,6 +44,9 @@ class ReadyQueue {
   /// `separates_urgent`, the messages of borrowed turns share the selection with no others.
   void select_deliveries(std::size_t count, const SenderBatchLimits* limits,
                          bool separates_urgent = false);
+  /// With a `batch_count` above 1, a turn takes all messages that its sender had at its start, in
+  /// up to that many batches. Otherwise the busiest senders would wait longest after a backlog.
+  void set_turn_batch_count(std::size_t batch_count) { turn_batch_count_ = batch_count; }
 
   /// Calls `visit` for each message, with those of each connection in order. It may move the
   /// message out.
@@ -70,6 +73,8 @@ class ReadyQueue {
     Deliveries normal;
     /// The urgent messages that were selected ahead of its turns.
     std::size_t borrowed_count = 0;
+    /// What is left of a turn that continues in the next batch.
+    std::size_t remaining_turn_size = 0;
     PriorityShare share;
     /// Whether it is in `borrowers_`.
     bool is_borrower = false;
@@ -94,6 +99,9 @@ class ReadyQueue {
   /// Selects up to `count` urgent messages ahead of their senders' turns, and returns their number.
   std::size_t lend_turns(std::size_t count, const SenderBatchLimits* limits);
   void take_turn(Backlog& backlog, std::size_t turn_size);
+  /// Starts or resumes the turn of `backlog` in a batch of `count` messages. Returns whether the
+  /// turn continues in the next batch.
+  bool continue_turn(Backlog& backlog, std::size_t count, const SenderBatchLimits* limits);
   /// Moves the backlogs that have begun since the latest selection, and have no more than an equal
   /// share of `count` messages, to the front. They take up to half of `count`.
   void promote_short_backlogs(std::size_t count);
@@ -113,6 +121,7 @@ class ReadyQueue {
   std::size_t new_backlog_count_ = 0;
   /// The `count` of the latest selection.
   std::size_t batch_size_ = 1;
+  std::size_t turn_batch_count_ = 1;
 };
 
 }  // namespace pullwire
