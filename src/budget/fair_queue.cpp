@@ -34,9 +34,10 @@ void FairQueue::push_request(const Request& request) {
   Flow& flow = get_flow(request.index);
   flow.entry_number = ++last_entry_number_;
   flow.request = request;
-  flow.request.backlog = std::min(request.backlog, kMaxCountedBacklog);
+  flow.request.pending_bytes =
+      std::min(std::max(request.backlog, request.pending_bytes), kMaxCountedBacklog);
   queued_bytes_ += request.bytes;
-  total_backlog_ += flow.request.backlog;
+  total_backlog_ += flow.request.pending_bytes;
   common_backlog_ += get_common_bytes(flow.request);
   name_count_ += request.name_share;
   ++size_;
@@ -48,7 +49,7 @@ void FairQueue::push_request(const Request& request) {
 }
 
 double FairQueue::get_relative_backlog(AccountIndex index) const {
-  return static_cast<double>(flows_[index].request.backlog * size_) /
+  return static_cast<double>(flows_[index].request.pending_bytes * size_) /
          static_cast<double>(total_backlog_ + 1);
 }
 
@@ -93,7 +94,7 @@ void FairQueue::clear_request(Flow& flow) {
   if (std::exchange(flow.entry_number, 0) != 0) {
     --size_;
     queued_bytes_ -= flow.request.bytes;
-    total_backlog_ -= flow.request.backlog;
+    total_backlog_ -= flow.request.pending_bytes;
     common_backlog_ -= get_common_bytes(flow.request);
     name_count_ = size_ == 0 ? 0 : name_count_ - flow.request.name_share;
   }

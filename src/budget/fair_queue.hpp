@@ -24,6 +24,8 @@ class FairQueue {
     /// See Demand.
     std::uint64_t backlog = 0;
     double name_share = 1;
+    /// See Demand. It counts as at least `backlog`.
+    std::uint64_t pending_bytes = 0;
   };
 
   bool empty() const { return size_ == 0; }
@@ -33,7 +35,7 @@ class FairQueue {
   double get_name_count() const { return name_count_; }
   /// Returns the sum of the backlogs, in which each name counts with at most 1 MiB.
   std::uint64_t get_common_backlog() const { return common_backlog_; }
-  /// Returns the account's backlog as a multiple of the mean. Requires `contains(index)`.
+  /// Returns the account's pending bytes as a multiple of the mean. Requires `contains(index)`.
   double get_relative_backlog(AccountIndex index) const;
   bool contains(AccountIndex index) const {
     return index < flows_.size() && flows_[index].entry_number != 0;

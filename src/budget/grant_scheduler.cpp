@@ -212,7 +212,8 @@ void GrantScheduler::queue_account(Instant now, AccountIndex index) {
            static_cast<std::uint64_t>(get_max_rate(demand) * to_seconds(demand.round_trip_time))),
        // The end of a large message must not get less than its start, or it would keep its memory.
        .backlog = std::max(demand.backlog, demand.message_size),
-       .name_share = demand.name_share});
+       .name_share = demand.name_share,
+       .pending_bytes = demand.pending_bytes});
 }
 
 bool GrantScheduler::is_light(AccountIndex index) const {

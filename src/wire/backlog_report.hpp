@@ -1,4 +1,4 @@
-// What a sender tells its receiver of a backlog, for statistics.
+// What a sender tells its receiver of a backlog, for statistics and for its share of a recovery.
 #pragma once
 
 #include "base/time.hpp"
@@ -17,6 +17,9 @@ struct BacklogReport {
   /// The backlog ends once this many sequences from `completed_sequence` on have outcomes. 0 if it
   /// includes input that has no sequences yet.
   std::uint64_t sequence_count = 0;
+  /// An estimate of the input that waits in the application because the connection is full. It is
+  /// not part of `byte_count`, or of any statistics.
+  std::uint64_t blocked_bytes = 0;
 };
 
 }  // namespace pullwire

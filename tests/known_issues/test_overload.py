@@ -1,7 +1,6 @@
 """Known issues of overloaded receivers, in the simulator."""
 
 import csv
-import json
 from pathlib import Path
 
 from command_case import BIN_DIRECTORY, CommandCase
@@ -16,12 +15,6 @@ class OverloadTest(CommandCase):
         arguments = ["simulate", Path(__file__).with_name(name), "--output", "output", *options]
         self.run_program(BIN_DIRECTORY / "pullwire-lab", *arguments, timeout=None)
         return self.directory / "output"
-
-    def test_closed_memory_delays_heavy_senders(self) -> None:
-        output_directory = self.simulate_scenario("restart-closed-memory.toml")
-        summary = json.loads((output_directory / "summary.json").read_text())
-        latency_ms = summary["latency_ms"]["worst_second_p99"]
-        check_known_issue(latency_ms <= 2400, f"the worst second has a p99 of {latency_ms:.0f} ms")
 
     def test_backlog_grows_after_member_returns(self) -> None:
         output_directory = self.simulate_scenario("overloaded-group.toml", "--io-threads", "1")

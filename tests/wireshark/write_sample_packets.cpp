@@ -84,7 +84,7 @@ void print_sender_frames(PacketPrinter& printer) {
                             .lease_extension = std::chrono::seconds(6),
                             .has_waiting_unordered = true,
                             .accepted_sequence = 17,
-                            .backlog = {18, 19, std::chrono::milliseconds(20), 21}});
+                            .backlog = {18, 19, std::chrono::milliseconds(20), 21, 22}});
   printer.print_frame(ConnectionStatusFrame{.connection_id = 3,
                                             .outcome_index = 9,
                                             .completed_sequence = 10,

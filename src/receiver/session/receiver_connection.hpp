@@ -33,7 +33,9 @@ class ReceiverConnection {
   }
   bool has_gap_before(std::uint64_t sequence) const { return reassembly_.has_gap_before(sequence); }
   /// See Demand::pending_bytes.
-  std::uint64_t get_pending_bytes() const { return status_.backlog.byte_count; }
+  std::uint64_t get_pending_bytes() const {
+    return status_.backlog.byte_count + status_.backlog.blocked_bytes;
+  }
   bool has_durable_outbox() const { return has_durable_outbox_; }
   std::uint64_t get_admitted_sequence() const { return reassembly_.get_admitted_sequence(); }
   std::uint64_t get_received_bytes() const { return reassembly_.get_received_bytes(); }

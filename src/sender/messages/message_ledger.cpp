@@ -210,7 +210,11 @@ Status MessageLedger::check_capacity(std::uint64_t size) {
                              "open the sender again",
                              kMaxAttachStreams)};
   }
-  return budget_.check_acceptance(size);
+  Status status = budget_.check_acceptance(size);
+  if (!status) {
+    meter_.record_refusal();
+  }
+  return status;
 }
 
 Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload payload,
@@ -229,7 +233,7 @@ Result<MessageId> MessageLedger::submit_message(Instant now, SharedPayload paylo
   const std::uint64_t expiry_time = options.expires_at ? to_expiry_time(*options.expires_at) : 0;
   const bool has_headers = !options.headers.empty();
   const auto size = static_cast<std::uint32_t>(payload.bytes.size()) + saved_size;
-  meter_.add_message(size);
+  meter_.add_message(now, size);
   unstored_messages_.push_back({options.tag, size});
   if (context_.is_durable) {
     queue_.set_accepted_sequence(next_sequence_);
