@@ -96,7 +96,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Old rows of a receipt directory stay on disk](receipt-directory.md) | Current |
 | [Receipts and fencing in SQL](sql-fencing.md) | Its tables are superseded by [sql-rows](sql-rows.md) |
 | [Rows in SQL, takeovers and migration](sql-rows.md) | Current |
-| [The receipt log](receipt-log.md) | Current |
+| [The receipt log](receipt-log.md) | Current, except that a recall [repeats no batch](bugs/recall-repeats-batch.md) |
+| [What an attach costs the database](attach-cost.md) | Current |
 | [The transactional consumer](transactional-consumer.md) | Current, except for its receiving thread |
 | [Joined inserts, kept plans and the consumer in each interface](joined-inserts.md) | Current |
 | [Checking what `apply` has written](write-checks.md) | Current |

@@ -280,6 +280,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | --- | --- |
 | [After ANALYZE, each write of a small store read all old row versions](row-update-scans-old-versions.md) | `PostgresSnapshot.AClaimReadsFewPages` |
 | [A consumer reported `not_delivered` for a message that a plain receiver had taken](mixed-receivers-false-not-delivered.md) | `MixedReceiversTest` |
+| [A move of one connection repeated and slowed the batches of all others](recall-repeats-batch.md) | `PipelinedConsumerLog.ATakeoverOfAnotherConnectionRepeatsNoApply` |
+| [Folds and ownership checks read a whole receipt log](receipt-log-reads-unbounded.md) | `ConsumerFold.ALogThatHasGrownIsFoldedInBoundedSteps` |
 | [The consumer waited for a transaction that it had abandoned](abandoned-transaction-behind-pooler.md) | `ConsumerProgress.AWorkerEndsTheTransactionThatItHasAbandoned` |
 | [The PostgreSQL store used tables that were incomplete](attach-to-incomplete-tables.md) | `PostgresStore.NothingAttachesWhileARestoreIsIncomplete` |
 | [A message that waited for a lock held up its worker's other gateways](blocked-message-occupies-worker.md) | `ConsumerProgress.TheRetriesOfABlockedMessageWaitOnlyBriefly` |
