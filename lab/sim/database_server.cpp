@@ -70,7 +70,8 @@ void DatabaseServer::acquire_locks(const TransactionPointer& transaction) {
 void DatabaseServer::spend_time(const TransactionPointer& transaction) {
   const StoreUsage& usage = transaction->usage;
   const Duration cpu_time =
-      get_server_cost(usage) + costs_.row_cost * std::int64_t(transaction->application_row_count);
+      get_server_cost(usage) +
+      costs_.row_cost * static_cast<std::int64_t>(transaction->application_row_count);
   const Duration wait_time = costs_.database_rtt * (std::max(usage.round_trip_count, 1U) - 1) +
                              (usage.written_row_count > 0 ? kSyncTime : Duration());
   processor_.run_job(cpu_time, [this, transaction, wait_time] {
