@@ -168,6 +168,18 @@ TEST_F(StoreOutage, AMemberThatIsCutOffLosesItsIdleConnectionsToSeveralOthers) {
   set_hung(1, false);
 }
 
+TEST_F(StoreOutage, AGatewayThatStartsDoesNotWaitForAMemberThatIsCutOff) {
+  start_world();
+  world_->kill_sender(0);
+  set_hung(1, true);
+  world_->run_for(4s);
+  const std::uint64_t failover_count = get_sender().get_event_count(EventKind::failed_over);
+  world_->start_sender(0);
+  world_->run_for(2s);
+  EXPECT_EQ(get_sender().get_event_count(EventKind::failed_over), failover_count + 1);
+  set_hung(1, false);
+}
+
 TEST_F(StoreOutage, AMemberThatStaysCutOffAfterAnOutageOfAllLosesItsConnections) {
   start_world();
   set_all_hung(true);

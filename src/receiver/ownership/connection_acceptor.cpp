@@ -7,6 +7,8 @@
 namespace pullwire {
 namespace {
 
+/// A store that has failed for less may only be slow, and then still finishes an attach.
+constexpr Duration kMinOutageForRefusal = 3s;
 constexpr std::size_t kMaxStreamsPerSender = 4 * kMaxAttachStreams;
 constexpr std::int64_t kMaxRowGrowthCharge = 1'000'000;
 
@@ -68,7 +70,7 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
   SessionParameters parameters{.session_id = opened->session->get_id(),
                                .first_window = opened->first_window};
   parameters.reset_token = context_.reset_tokens.issue_token(parameters.session_id);
-  start_attach(now, *opened->session, 0, request->attach_request,
+  start_attach(now, *opened->session, 0, request->attach_request, true,
                [this, send_reply, parameters](Instant time, ReceiverSession* session,
                                               const Result<AttachReply>& reply) {
                  // The session tells its sender when the store works again.
@@ -86,7 +88,7 @@ void ConnectionAcceptor::accept_handshake(Instant now, IncomingHandshake handsha
 
 void ConnectionAcceptor::accept_requests(Instant now, ReceiverSession& session) {
   while (const std::optional<IncomingAttach> attach = session.take_attach_request()) {
-    start_attach(now, session, attach->connection_id, attach->request,
+    start_attach(now, session, attach->connection_id, attach->request, false,
                  [id = attach->connection_id](Instant time, ReceiverSession* current,
                                               const Result<AttachReply>& reply) {
                    if (current != nullptr) {
@@ -98,7 +100,7 @@ void ConnectionAcceptor::accept_requests(Instant now, ReceiverSession& session) 
 
 void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, ConnectionId id,
                                       std::span<const std::byte> request_bytes,
-                                      const ReplyHandler& handler) {
+                                      bool is_in_handshake, const ReplyHandler& handler) {
   SenderRecord& sender = session.get_sender();
   if (sender.row_growth > 0) {
     // One large row must refuse neither the attach that lets the store trim it nor a later one, so
@@ -113,6 +115,12 @@ void ConnectionAcceptor::start_attach(Instant now, ReceiverSession& session, Con
     limiter_.charge_attach(now, sender.name, request_bytes.size());
   }
   status = request ? check_request(session, *request) : request.error();
+  // The sender's whole group waits for this reply, and only a session can report the outage.
+  if (const StoreReport store = context_.store_availability.make_report(now);
+      status && is_in_handshake && !request->group_name.empty() && store.is_failing &&
+      store.begin_age >= kMinOutageForRefusal) {
+    status = Error{ErrorCode::store_unavailable, "the receipt store fails or does not answer"};
+  }
   const auto finish = [this, &sender, id, handler, number = session.get_id().number](
                           Instant time, const AttachRequest& decided,
                           Result<AcceptedAttach> accepted) {

@@ -28,7 +28,8 @@ class ConnectionAcceptor {
 
   /// Calls `handler` once, now or later.
   void start_attach(Instant now, ReceiverSession& session, ConnectionId id,
-                    std::span<const std::byte> request_bytes, const ReplyHandler& handler);
+                    std::span<const std::byte> request_bytes, bool is_in_handshake,
+                    const ReplyHandler& handler);
   Status check_request(const ReceiverSession& session, const AttachRequest& request) const;
   Result<AttachReply> add_connection(Instant now, ReceiverSession* session, ConnectionId id,
                                      const AttachRequest& request, AcceptedAttach accepted);
