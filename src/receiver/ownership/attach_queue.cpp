@@ -442,6 +442,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       now, may_have_copy && record->get_source().check_expiry.load() != kNever);
   state.check_gaps.handle_attach();
   record->get_source().had_nontransactional_owner = result.had_nontransactional_owner;
+  record->get_source().suspect_end = request.suspect_end.value_or(0);
   // A restored outbox gives the sequences from before a past gap to new messages.
   if (std::atomic<std::uint64_t>& flagged_end = record->get_source().flagged_end;
       request.is_first_attach && flagged_end != kMaxCounter) {

@@ -3,6 +3,7 @@
 
 #include "sender/connection/failover_detector.hpp"
 #include "sender/connection/group_store.hpp"
+#include "sender/connection/interruption_tracker.hpp"
 #include "sender/connection/member_list_observer.hpp"
 #include "sender/connection/store_failover.hpp"
 #include "sender/rollback/attach_history.hpp"
@@ -308,6 +309,7 @@ class SenderConnection {
   /// The end of the pause that `failover_time_` imposes on this attachment.
   Instant resume_time_;
   FailoverDetector failover_detector_;
+  InterruptionTracker interruptions_;
   FailoverPolicy policy_;
   MovePolicy move_policy_;
   StoreFailover store_failover_;
