@@ -39,7 +39,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [A named outbox in memory fences its earlier starts](named-outboxes-fence.md) | Current |
 | [A group keeps comparing the connections of removed members](removed-members.md) | Current |
 | [One receipt store for a group](group-store.md) | Current |
-| [Lanes: placement, sessions and idle cost](lanes.md) | Current |
+| [Lanes: placement, sessions and idle cost](lanes.md) | Current, and continued by [lane-width](lane-width.md) |
+| [The width of a sender's lanes](lane-width.md) | Current |
 | [Expiry: only the sender withdraws](expiry.md) | Current |
 | [Reserved headers and the library's own refusals](size-limit-and-refusals.md) | Current |
 | [The receipt store records each move to a new stream](stream-moves.md) | Current |

@@ -540,3 +540,6 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A restored spool was booked again without a flag](restored-spool-unflagged.md) | `RestoredSpoolTest` |
 | [`send` exited with 0 after the receiver had lost its files](send-ignores-lost-receipts.md) | `test_file_that_the_receiver_loses_during_the_run_is_a_failure` |
 | [A record let `send` delete a file that its receiver did not have](record-deletes-lost-file.md) | `LostReceiptTest` |
+| [An overloaded member made all gateways widen at once](overload-widens-all-senders.md) | `LaneTest.OverloadOfTheMembersDoesNotWiden` |
+| [A cold start that was short of CPU repeated most of its handshakes](slow-handshakes-start-again.md) | `Flood.BegunHandshakePrecedesTheHellosOfOtherSources` |
+| [Lanes waited for members that did not serve them](lanes-wait-for-silent-members.md) | `LaneTest` |
