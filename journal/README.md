@@ -74,6 +74,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Scheduling delay is no overload](scheduling-delay.md) | Current |
 | [No grant for 4 s on an idle link](grant-stall.md) | Current |
 | [The order of the grants after an outage](backlog-recovery.md) | Current |
+| [The busiest senders after a backlog](admission-recovery.md) | Current |
+| [A wait in the sockets that grants do not cause](socket-wait.md) | Current |
 | [Completion credit](completion-credit.md) | Current |
 | [Stalls after the world has healed](stalls.md) | Current |
 

@@ -46,7 +46,6 @@ These tests were seen to fail their final check, but were not run without their 
 | `test_named_outbox_is_listed_twice` | The attach that names an outbox leaves its former gateway row. |
 | `test_recreated_file_counts_as_pending_file`, `test_copy_of_file_with_future_time_is_not_flagged` | The file looks like [a restored copy](bugs/copied-gateway-imports-twice.md) or [a new file](bugs/flags-follow-wrong-clock.md). Sending or flagging both would avoid the wrong answer. |
 | `test_backlog_grows_after_member_returns` | Lanes move for slowness although all links are full, and each move sends data again. That was traced at four times this test's load. |
-| `test_closed_memory_delays_heavy_senders` | Closed memory admits equal turns, and the weights of a backlog apply only to the link. |
 | `RateCapKeepsLaneAtHungMember` | With a `rate_cap`, no wait counts for a move, whatever the message waits for. It does pass without the cap. |
 | `test_fatal_message_exceeds_max_delivery_count` | Only the receiver's memory counts hand-overs. |
 | `test_scattered_expiries_leave_rows` | Each gap starts a new page of verdicts, and pages are never merged. |
