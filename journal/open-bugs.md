@@ -12,7 +12,7 @@ model that fixed a neighbouring bug. The causes are as the finders traced them. 
 | None: a member hangs soon after an outage of the database | Tester, group faults | Every member's peak wait holds for four times the outage, so none offers a shorter wait. Simulated: a pause of 8 s, and `stall_consumer` 8 s after its end, cost 17 s. The peaks also keep the catch-up from moving connections. |
 | None: a member pauses while the database is slow for all | Tester, late fixes | Not traced. With four members and a proxy that delays each request by 120 ms, a pause of 3 s left one member with up to 73% of the messages. The longest wait was 6.2 and 6.8 s in two runs, 2.5 s without the pause, and 4.5 s in release 0.2.0 (one run each). |
 | None: a gateway's owner and standby both lose the database | Tester, lanes | That looks like an outage for all, in which [probes are sparing](lanes.md#failover). With four of five members cut off, one of five gateways waited 26 s on real sockets. `LanesFindTheOnlyMemberThatReachesTheDatabase` allows 30 s. |
-| None: a gateway starts while one member's store hangs | Tester, group faults | That member refuses the first attach only at its limit of 3 s, and the gateway's other connections start transmitting together with that one. The worst-second p99 was 4.5 s, against 1.7 s without the hang. |
+| None: a gateway starts while one member's store hangs | Tester, group faults | Early in the outage, that member refuses the first attach only at its limit of 3 s ([later it does so at once](bugs/start-waits-for-hung-store.md)), and the gateway's other connections start transmitting together with that one. The worst-second p99 was 4.5 s, against 1.7 s without the hang. |
 | None: a gateway's overloaded uplinks move its connections | Tester, group faults | Not traced. With both paths of 10 gateways at 1 Mbit/s for 20 s, their 40 connections made 12 moves on real sockets. |
 | None: a return after a freeze and a restart of the database | Tester, group faults | Not traced, and not repeated in one further run. The member's link was idle for 0.6 s with all connections attached, while it held 6 MB of the earlier ownerships. |
 | `UndecryptableValueIsNeverRejected` | Tester, clients | Counting the error was undone: [a wrong key has the same one](bugs/consumer-blames-wrong-party.md), and valid messages were rejected. That page has the proof. |
@@ -47,7 +47,6 @@ These tests were seen to fail their final check, but were not run without their 
 | `test_recreated_file_counts_as_pending_file`, `test_copy_of_file_with_future_time_is_not_flagged` | The file looks like [a restored copy](bugs/copied-gateway-imports-twice.md) or [a new file](bugs/flags-follow-wrong-clock.md). Sending or flagging both would avoid the wrong answer. |
 | `test_backlog_grows_after_member_returns` | Lanes move for slowness although all links are full, and each move sends data again. That was traced at four times this test's load. |
 | `RateCapKeepsLaneAtHungMember` | With a `rate_cap`, no wait counts for a move, whatever the message waits for. It does pass without the cap. |
-| `test_fatal_message_exceeds_max_delivery_count` | Only the receiver's memory counts hand-overs. |
 | `test_scattered_expiries_leave_rows` | Each gap starts a new page of verdicts, and pages are never merged. |
 | `test_search_path_costs_session_for_each_batch` | The store's statements name no schema, so the next claim fails as in an outage. |
 | `test_restore_after_rename_is_refused` | The recorded name is not updated while the database's OID matches. |

@@ -1,10 +1,10 @@
-"""The known issue of a message whose `apply` ends the consumer's process."""
+"""A message whose `apply` ends the consumer's process."""
 
 import sys
 
 from command_case import wait_until
 from endpoint_case import EndpointCase
-from expected_failure import check_known_issue
+from pullwire import Outcome
 
 CONSUMER_SCRIPT = """
 import os, sys, threading, pullwire.sql
@@ -20,11 +20,20 @@ threading.Event().wait()
 
 
 class FatalMessageTest(EndpointCase):
-    def test_fatal_message_exceeds_max_delivery_count(self) -> None:
+    def test_fatal_message_is_rejected(self) -> None:
         arguments = ["-c", CONSUMER_SCRIPT, self.address, *self.list_pem_files("agg")]
         sender = self.open_sender()
         sender.connect("agg", [self.address]).send(b"x")
-        self.run_program(sys.executable, *arguments, status=3)
+        # Three crashes make it a suspect, and two more are recorded.
+        for _ in range(5):
+            self.run_program(sys.executable, *arguments, status=3)
         consumer = self.start_program(sys.executable, *arguments).child
-        wait_until(lambda: consumer.poll() is not None or sender.poll_completions(0))
-        check_known_issue(consumer.poll() is None, "the message ends the next consumer too")
+        completions = []
+
+        def has_finished() -> bool:
+            completions.extend(sender.poll_completions(0))
+            return bool(completions) or consumer.poll() is not None
+
+        wait_until(has_finished)
+        self.assertIsNone(consumer.poll())
+        self.assertEqual([entry.outcome for entry in completions], [Outcome.REJECTED])
