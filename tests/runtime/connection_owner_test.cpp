@@ -121,6 +121,36 @@ TEST_F(ConnectionOwnerTest, GroupFlagsWhatAClosedDirectConnectionHasFoundMissing
   EXPECT_TRUE(deliver_messages(sender, 1).at(20));
 }
 
+TEST_F(ConnectionOwnerTest, FormerMemberThatGotItsNameInAGroupFindsItsUnnamedUrgentLane) {
+  outbox_name_.clear();
+  run_fixed_group(true);
+  const std::filesystem::path backup_path = directory_.get_path() / "backup";
+  std::filesystem::copy(path_, backup_path);
+  {
+    Sender sender = open_gateway();
+    send_tag(unwrap_result(connect_member(sender, 1)), {.tag = 55, .priority = Priority::high});
+    deliver_messages(sender, 1);
+  }
+  path_ = backup_path;
+  outbox_name_ = "spool";
+  {
+    Sender sender = open_gateway();
+    Group group = unwrap_result(connect_group(sender, {0}, 4));
+    // Every message is flagged until all connections have had their first replies.
+    std::uint64_t tag = 100;
+    wait_until([&] {
+      send_tag(group, {.tag = ++tag, .key = 0});
+      return !deliver_messages(sender, 1).at(tag);
+    });
+    ASSERT_THAT(sender.close(kTestTimeout), IsOk());
+  }
+  Sender sender = open_gateway();
+  Connection connection = unwrap_result(connect_member(sender, 1));
+  wait_for_connections(sender);
+  send_tag(connection, {.tag = 55});
+  EXPECT_TRUE(deliver_messages(sender, 1).at(55));
+}
+
 TEST_F(ConnectionOwnerTest, BackupThatGetsANameIsBehindTheOutboxThatFollowedIt) {
   outbox_name_.clear();
   const auto run_gateway = [&](std::uint64_t tag) {

@@ -1,5 +1,7 @@
 // No tag is stored ahead of a lower one that a restart after `last_stored_tag` would then skip.
+#include <deque>
 #include <future>
+#include <random>
 
 #include "tests/runtime/endpoints.hpp"
 #include "tests/support/temporary_directory.hpp"
@@ -215,6 +217,47 @@ TEST_P(TagOrderTest, LaterHighMessageShowsThatTheRefusedOneWasDropped) {
   EXPECT_THAT(send_tag({.tag = tag + 2, .priority = Priority::high}), IsOk());
   EXPECT_THAT(send_tag({.tag = tag + 3}), IsOk());
   EXPECT_EQ(restart_sender(), tag + 3);
+}
+
+TEST_P(TagOrderTest, RandomRefusalsOfBothPrioritiesSkipNoTag) {
+  // From here on, a message of kMaxSize is refused in both priorities, and a small one is not.
+  std::uint64_t last_tag = fill_urgent_lane() - 1;
+  restart_sender();
+  std::mt19937 random(GetParam());
+  std::map<std::uint64_t, Priority> rows;
+  std::set<std::uint64_t> accepted_tags;
+  for (std::uint64_t tag = last_tag; rows.size() < 80;) {
+    tag += 1 + random() % 3 / 2;
+    rows[tag] = random() % 2 == 0 ? Priority::high : Priority::normal;
+  }
+  while (last_tag < rows.rbegin()->first) {
+    std::map<Priority, std::deque<std::uint64_t>> held_tags;
+    const auto send_held_tags = [&](Priority priority) {
+      for (std::deque<std::uint64_t>& tags = held_tags[priority]; !tags.empty(); tags.pop_front()) {
+        const Result<MessageId> id =
+            send_tag({.tag = tags.front(), .key = random(), .priority = priority},
+                     random() % 3 == 0 ? kMaxSize : 1, 0s);
+        if (!id) {
+          EXPECT_THAT(id, IsError(ErrorCode::timeout, ""));
+          return;
+        }
+        accepted_tags.insert(tags.front());
+      }
+    };
+    auto row = rows.upper_bound(last_tag);
+    for (auto count = 1 + random() % 8; count > 0 && row != rows.end(); --count, ++row) {
+      held_tags[row->second].push_back(row->first);
+      // Otherwise the row waits behind a refused one.
+      if (held_tags[row->second].size() == 1 || random() % 2 == 0) {
+        send_held_tags(row->second);
+      }
+    }
+    const std::uint64_t previous_tag = std::exchange(last_tag, restart_sender().value());
+    for (row = rows.begin(); row != rows.upper_bound(last_tag); ++row) {
+      ASSERT_TRUE(accepted_tags.contains(row->first)) << row->first << " of " << last_tag;
+    }
+    ASSERT_GE(last_tag, previous_tag);
+  }
 }
 
 TEST_P(TagOrderTest, TagThatArrivesAfterAHigherOneIsRefused) {

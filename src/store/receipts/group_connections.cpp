@@ -151,7 +151,11 @@ std::vector<RowRange> make_urgent_lane_ranges(const AttachOperation& operation,
   }
   key.connection_name = make_urgent_lane_name(key.connection_name);
   std::vector<ConnectionKey> keys{key};
-  if (may_follow_unnamed_outbox(operation, stored)) {
+  // A group does not compare the urgent lane of a former member that it only keeps attached.
+  const bool has_left_group = request.has_durable_outbox && stored != nullptr &&
+                              !stored->group_name.value_or("").empty() &&
+                              !key.outbox_name.starts_with(kUnnamedOutboxPrefix);
+  if (has_left_group || may_follow_unnamed_outbox(operation, stored)) {
     keys.push_back(make_unnamed_key(key));
   }
   std::vector<RowRange> ranges;
