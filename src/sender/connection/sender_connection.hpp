@@ -286,8 +286,6 @@ class SenderConnection {
   const MessageLedger* base_ledger_ = nullptr;
   /// As in the latest request of `attachment_`.
   std::optional<UniqueId> required_store_id_;
-  /// Whether the outbox may lack the group's store id, so that a restart could choose another.
-  bool is_store_id_unsynced_ = false;
   MessageLedger ledger_;
   AttachHistory history_;
   RevertDetector revert_detector_{ledger_, history_};
