@@ -3,6 +3,7 @@
 
 #include <fstream>
 
+#include "benchmark_support.hpp"
 #include "claim_writer.hpp"
 #include "crypto/system_random.hpp"
 #include "pullwire/postgres.hpp"
@@ -16,14 +17,6 @@ constexpr std::size_t kLaneCount = 8;
 constexpr std::size_t kConnectionCount = 256;
 /// With the commits' size, a worker's unfolded entries after 1 s at 20,000 messages/s.
 constexpr int kCommitCount = 80;
-
-template <typename T>
-T get_value(Result<T> result) {
-  if (!result) {
-    throw std::runtime_error(result.error().message);
-  }
-  return std::move(*result);
-}
 
 /// Omits the server's processes that have ended.
 double read_server_cpu_us(const std::string& server_id) {
@@ -178,10 +171,5 @@ void run_benchmark(std::span<const std::string> arguments) {
 }  // namespace pullwire
 
 int main(int argument_count, char** arguments) {
-  try {
-    pullwire::run_benchmark(std::vector<std::string>(arguments + 1, arguments + argument_count));
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "{}\n", error.what());
-    return 1;
-  }
+  return pullwire::run_main(pullwire::run_benchmark, argument_count, arguments);
 }

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "benchmark_support.hpp"
 #include "pullwire/postgres.hpp"
 #include "receiver/fleet/fleet_writer.hpp"
 #include "runtime/os/system.hpp"
@@ -66,10 +67,5 @@ void run_benchmark(std::span<const std::string> arguments) {
 }  // namespace pullwire
 
 int main(int argument_count, char** arguments) {
-  try {
-    pullwire::run_benchmark(std::vector<std::string>(arguments + 1, arguments + argument_count));
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "{}\n", error.what());
-    return 1;
-  }
+  return pullwire::run_main(pullwire::run_benchmark, argument_count, arguments);
 }

@@ -7,6 +7,7 @@
 #include <random>
 #include <thread>
 
+#include "benchmark_support.hpp"
 #include "claim_writer.hpp"
 #include "crypto/system_random.hpp"
 #include "pullwire/postgres.hpp"
@@ -24,14 +25,6 @@ constexpr const char* kInsertRows =
 constexpr std::size_t kWorkerCount = 2;
 constexpr std::size_t kConnectionsPerWorker = 300;
 constexpr std::size_t kMaxBatchSize = 512;
-
-template <typename T>
-T get_value(Result<T> result) {
-  if (!result) {
-    throw std::runtime_error(result.error().message);
-  }
-  return std::move(*result);
-}
 
 struct Settings {
   bool has_receipts = false;
@@ -175,10 +168,5 @@ void run_benchmark(std::span<const std::string> arguments) {
 }  // namespace pullwire
 
 int main(int argument_count, char** arguments) {
-  try {
-    pullwire::run_benchmark(std::vector<std::string>(arguments + 1, arguments + argument_count));
-  } catch (const std::exception& error) {
-    fmt::print(stderr, "{}\n", error.what());
-    return 1;
-  }
+  return pullwire::run_main(pullwire::run_benchmark, argument_count, arguments);
 }
