@@ -35,7 +35,8 @@ void WorkerTransaction::end_apply(bool has_replies) {
   std::vector<Statement>& statements = get_queued_statements();
   const std::size_t guard_size = get_guard().size();
   // No data statement can end a transaction block. Replies need the settings that the guard saves.
-  if (get_dialect().has_receipt_log() && !is_open_ && !has_replies &&
+  // After a failed renewal of its claims, the transaction is not open, and its guard is gone.
+  if (get_dialect().has_receipt_log() && !is_open_ && !has_sent_claims_ && !has_replies &&
       std::ranges::all_of(std::span(statements).subspan(guard_size), is_data_statement,
                           &Statement::text)) {
     statements.erase(statements.begin() + 1,

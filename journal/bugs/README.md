@@ -416,6 +416,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [An attach that the outbox never stored gave `not_delivered`](unwritten-attach.md) | `MixedReceiversTest.NontransactionalOwnerGetsNoMessageBeforeTheOutboxHasRecordedIt` |
 | [Withdrawals ended as `unknown` although the store was intact](needless-unknown-withdrawals.md) | `ReceiptCoverageTest`, `MixedReceiversTest.RestoredOutboxKeepsTheProof` |
 | [A tag probe missed what its connection had found](tag-probe-forgets-missing-tag.md) | `ConnectionOwnerTest.GroupFlagsWhatAClosedDirectConnectionHasFoundMissing` |
+| [A consumer crashed after a failed renewal of its claims](failed-renewal-crashes-consumer.md) | `PipelinedConsumerLog.ATakeoverFencesAnApplyThatThenRunsItsStatements` |
 | [A former member never compared its unnamed urgent lane](unnamed-urgent-lane-not-compared.md) | `ConnectionOwnerTest.FormerMemberThatGotItsNameInAGroupFindsItsUnnamedUrgentLane` |
 | [A backup that got a name had no `outbox_behind`](named-backup-not-behind.md) | `ConnectionOwnerTest.BackupThatGetsANameIsBehindTheOutboxThatFollowedIt` |
 | [A new or restored store gave `not_delivered` for a message that had taken effect](missing-receipt-in-another-store.md) | `MixedReceiversTest` |

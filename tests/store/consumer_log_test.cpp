@@ -75,6 +75,25 @@ TEST_P(PipelinedConsumerLog, ATakeoverFencesAnApplyThatHasSentNothing) {
   EXPECT_EQ(failure_count_, 0);
 }
 
+TEST_P(PipelinedConsumerLog, ATakeoverFencesAnApplyThatThenRunsItsStatements) {
+  const auto apply = [this](sql::Transaction& transaction, Messages messages) {
+    if (messages.front()->tag() == 2 && ++call_count_ == 1) {
+      take_connection();
+    }
+    require_success(insert_messages(transaction, messages));
+    const auto rows = transaction.run_statements();
+    return rows ? Status() : rows.error();
+  };
+  open_consumer({.apply = apply, .worker_count = 1});
+  for (std::uint64_t tag = 1; tag <= 2; ++tag) {
+    send_message(connection_, tag);
+    expect_delivered(sender_, 1);
+  }
+  EXPECT_EQ(call_count_, 2);
+  EXPECT_EQ(list_tags(), "1 2");
+  EXPECT_EQ(failure_count_, 0);
+}
+
 TEST_P(PipelinedConsumerLog, ARecallForAnotherMessageRepeatsNoApply) {
   block_second_apply(false);
   const SendOptions expired{.tag = 3, .expires_at = std::chrono::system_clock::now() - 1s};
