@@ -43,10 +43,13 @@ class NeedlessFailoverTest : public WorldTest {
     get_receiver(index).get_host().resume_store();
   }
 
-  void set_hold_time(Duration hold_time) {
+  /// Every application holds each message for `hold_time`.
+  void start_busy_group(Duration hold_time, Duration load_time) {
+    start_world();
     for (ObservedReceiver& receiver : world_->get_receivers()) {
       receiver.access_behavior().hold_time = {hold_time, hold_time};
     }
+    run_load(load_time);
   }
 
   std::size_t count_connections(std::uint32_t index) {
@@ -91,9 +94,7 @@ TEST_F(NeedlessFailoverTest, OnePauseDoesNotDelayALaterFailover) {
 }
 
 TEST_F(NeedlessFailoverTest, BusyGroupOutlastsAPauseAndLeavesADeadMember) {
-  start_world();
-  set_hold_time(1s);
-  run_load(4s);
+  start_busy_group(1s, 4s);
   pause_member(0, 700ms);
   run_load(5s);
   EXPECT_EQ(count_failovers(), 0U);
@@ -147,9 +148,7 @@ TEST_F(NeedlessFailoverTest, CheckThatHangsBesideCommitsIsAnOutage) {
 }
 
 TEST_F(NeedlessFailoverTest, BusyGroupOutlastsAShortOutageOfOneStore) {
-  start_world();
-  set_hold_time(2500ms);
-  run_load(6s);
+  start_busy_group(2500ms, 6s);
   pause_store_requests(0, 2s);
   run_load(1s);
   EXPECT_EQ(count_failovers(), 0U);
