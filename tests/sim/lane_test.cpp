@@ -244,6 +244,22 @@ TEST_F(LaneTest, LaneLeavesADrainingMemberAlthoughItsPreferredOneIsDead) {
   world_->start_receiver(preferred);
 }
 
+TEST_F(LaneTest, LaneLeavesADrainingMemberSoonPastManyThatAreDead) {
+  start_with_members({1, 2});
+  const std::uint32_t draining = list_owners().front();
+  world_->kill_receiver(3);
+  for (int index = 0; index < 6; ++index) {
+    ASSERT_TRUE(add_group_member(get_store(), lab::kGroupName,
+                                 {"dead-" + std::to_string(index),
+                                  {to_string(make_receiver_address(3, false))},
+                                  kMaxMemberWeight}));
+  }
+  ASSERT_TRUE(drain_group_member(get_store(), lab::kGroupName, lab::get_aggregator_name(draining)));
+  run_load(8s);
+  EXPECT_THAT(list_owners(), Each(1 + 2 - draining));
+  world_->start_receiver(3);
+}
+
 TEST_F(LaneTest, LaneLeavesADrainingMemberPastManyThatRefuse) {
   start_with_members({1, 2});
   const std::uint32_t draining = list_owners().front();
