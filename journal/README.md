@@ -24,7 +24,8 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [Backups that are older than the kept streams](evicted-streams.md) | Superseded by [receipt-rows](receipt-rows.md) |
 | [Why the promises end where they do](limits-of-the-promises.md) | Current |
 | [Resubmissions, and the order of a key in a group](groups.md) | Current |
-| [When a connection leaves its member](failover-policy.md) | Current |
+| [When a connection leaves its member](failover-policy.md) | Current for silence |
+| [The target admits each move](move-admission.md) | Current |
 | [Failovers without a fault](needless-failovers.md) | Current |
 | [Failover by two rules, and bounded control traffic](failover-rules.md) | Current |
 | [Replies](replies.md) | Current |

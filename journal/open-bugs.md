@@ -46,7 +46,6 @@ These tests were seen to fail their final check, but were not run without their 
 | `test_named_outbox_is_listed_twice` | The attach that names an outbox leaves its former gateway row. |
 | `test_recreated_file_counts_as_pending_file`, `test_copy_of_file_with_future_time_is_not_flagged` | The file looks like [a restored copy](bugs/copied-gateway-imports-twice.md) or [a new file](bugs/flags-follow-wrong-clock.md). Sending or flagging both would avoid the wrong answer. |
 | `test_backlog_grows_after_member_returns` | Lanes move for slowness although all links are full, and each move sends data again. That was traced at four times this test's load. |
-| `RateCapKeepsLaneAtHungMember` | With a `rate_cap`, no wait counts for a move, whatever the message waits for. It does pass without the cap. |
 | `test_scattered_expiries_leave_rows` | Each gap starts a new page of verdicts, and pages are never merged. |
 | `test_search_path_costs_session_for_each_batch` | The store's statements name no schema, so the next claim fails as in an outage. |
 | `test_restore_after_rename_is_refused` | The recorded name is not updated while the database's OID matches. |

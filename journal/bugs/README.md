@@ -549,3 +549,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [An overloaded member made all gateways widen at once](overload-widens-all-senders.md) | `LaneTest.OverloadOfTheMembersDoesNotWiden` |
 | [A cold start that was short of CPU repeated most of its handshakes](slow-handshakes-start-again.md) | `Flood.BegunHandshakePrecedesTheHellosOfOtherSources` |
 | [Lanes waited for members that did not serve them](lanes-wait-for-silent-members.md) | `LaneTest` |
+| [Moves between members sustained an overload](moves-sustain-overload.md) | `GroupOverloadTest`, `MemberChoiceTest` |
+| [One gateway's slow uplink moved other gateways' lanes](slow-gateway-moves-others.md) | `DelayReporterTest.ConnectionsOfOneSenderCountOnce` |
+| [A drained member got lanes again](drained-member-gets-lanes.md) | `MemberChoiceTest.SlowMemberThatMakesProgressIsDrainedWithoutARepeat` |
+| [Lanes stayed at a hung member](lanes-stay-at-hung-member.md) | `MemberChoiceTest` |
+| [One message hung workers at four members](hung-message-spreads.md) | `MovePolicyTest.MessagesOfATakeoverStayAtItsTwoReceivers` |

@@ -64,8 +64,9 @@ void DelayReporter::finish_interval(Instant now) {
   medians_.push_back({median, kNever});
   report_.lasting_wait = std::ranges::min(medians_, {}, &Sample::wait).wait;
   report_.peak_median_wait = update_peak(now, median_peaks_, median);
-  report_.peak_wait =
-      update_peak(now, peaks_, std::min(take_wait(receiver_waits_, count / 10), max_wait));
+  const Duration wait = std::min(take_wait(receiver_waits_, count / 10), max_wait);
+  report_.peak_wait = update_peak(now, peaks_, wait);
+  peak_stall_time_ = update_peak(now, stall_peaks_, now - std::max(outcome_time_, now - wait));
   has_outcome_ = false;
 
   pauses_.add_pause(now, std::exchange(max_pause_, {}));

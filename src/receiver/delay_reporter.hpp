@@ -24,6 +24,8 @@ class DelayReporter {
   void finish_interval(Instant now);
 
   Duration get_lasting_wait() const { return report_.lasting_wait; }
+  /// Returns the recent maximum of the time in which messages have waited without any outcome.
+  Duration get_peak_stall_time() const { return peak_stall_time_; }
   /// `store_time` is how long a request to the store takes.
   DelayReport make_report(Instant now, double link_rate, Duration store_time) const;
 
@@ -54,6 +56,8 @@ class DelayReporter {
   std::vector<Sample> medians_{{.expiry_time = kNever}};
   std::vector<Sample> median_peaks_;
   std::vector<Sample> peaks_;
+  std::vector<Sample> stall_peaks_;
+  Duration peak_stall_time_{};
   PauseTracker pauses_;
   /// As of the latest interval.
   DelayReport report_;

@@ -12,6 +12,8 @@ void ShardContext::push_deliveries() {
 ReceiverLoad ShardContext::get_load(Instant now) const {
   return {.delays = delay_reporter.make_report(now, budget_state.link_rate,
                                                store_availability.get_check_time()),
+          .peak_stall_time = delay_reporter.get_peak_stall_time(),
+          .store_time = store_availability.get_check_time(),
           .link_rate = budget_state.available_link_rate,
           .delivery_rate = budget_state.delivery_rate,
           .socket_wait = socket_wait + budget_state.reply_interval,

@@ -16,7 +16,9 @@ enum class MoveKind : std::uint8_t {
   rebalancing,
   /// It returns after a failover. The target may be busy, but not behind its sockets.
   failback,
-  /// It has a new primary, or its member is draining or makes no progress.
+  /// It has a new primary. The target may be busy.
+  placement,
+  /// Its member is draining or makes no progress. The database may be busy too.
   required,
 };
 
@@ -32,6 +34,8 @@ struct MoveRequest {
   Duration max_wait = kMaxReportedDelay;
   Duration max_median_wait = kMaxReportedDelay;
   Duration max_idle_time = kMaxReportedDelay;
+  /// The same for the longest recent time in which its messages have waited without any outcome.
+  Duration max_stall_time = kMaxReportedDelay;
   /// The connection's recent load in bytes per second, and the bytes that it has pending.
   std::uint64_t rate = 0;
   std::uint64_t backlog_size = 0;

@@ -86,6 +86,21 @@ TEST_F(MoveAdmissionTest, BusyReceiverAdmitsRequiredMovesMoreSlowly) {
   EXPECT_EQ(count_admitted({}), 32);
 }
 
+TEST_F(MoveAdmissionTest, QueueAtTheDatabaseStopsAllButRequiredMoves) {
+  load_.store_time = 5ms;
+  load_.delays.peak_wait = 250ms;
+  run_for(30s);
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::rebalancing}));
+  load_.store_time = 55ms;
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::rebalancing}));
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+  load_.delays.peak_wait = 1s;
+  for (const MoveKind kind : {MoveKind::rebalancing, MoveKind::failback, MoveKind::placement}) {
+    EXPECT_FALSE(is_admitted(MoveRequest{.kind = kind}));
+  }
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::required}));
+}
+
 /// The connection's first message has arrived at its member, and has waited 1 s there.
 class MovePolicyTest : public MoveAdmissionTest {
  protected:
@@ -194,6 +209,14 @@ TEST_F(MovePolicyTest, OnlyAReceiverWithoutProgressIsLeftForABusyOneOrByTakeover
   EXPECT_TRUE(is_moved() && may_take_over());
   target_.delays.peak_wait = 2s;
   EXPECT_FALSE(may_take_over());
+}
+
+TEST_F(MovePolicyTest, HungReceiverIsLeftForAnyThatMakesProgress) {
+  messages_.wait = messages_.stall_time = source_.delays.idle_time = 6s;
+  load_.delays.peak_wait = target_.delays.peak_wait = 20s;
+  EXPECT_TRUE(is_moved() && may_take_over());
+  load_.peak_stall_time = 5s;
+  EXPECT_FALSE(is_moved());
 }
 
 TEST_F(MovePolicyTest, MessagesOfATakeoverStayAtItsTwoReceivers) {

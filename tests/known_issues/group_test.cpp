@@ -36,10 +36,8 @@ TEST_F(KnownMoveIssue, LaneWithoutRateCapLeavesHungMember) {
   EXPECT_TRUE(is_hung_member_left({}));
 }
 
-TEST_F(KnownMoveIssue, RateCapKeepsLaneAtHungMember) {
-  if (!is_hung_member_left({.rate_cap = 100'000'000})) {
-    GTEST_SKIP() << "expected failure: no outcome in 60 s, although two members are idle";
-  }
+TEST_F(KnownMoveIssue, LaneWithRateCapLeavesHungMember) {
+  EXPECT_TRUE(is_hung_member_left({.rate_cap = 100'000'000}));
 }
 
 }  // namespace

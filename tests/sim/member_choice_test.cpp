@@ -193,6 +193,17 @@ TEST_F(MemberChoiceTest, SlowMemberThatMakesProgressIsDrainedWithoutARepeat) {
   expect_all_delivered_once(5s);
 }
 
+TEST_F(MemberChoiceTest, HungMemberLosesItsLoadToBusyOnes) {
+  config_.scenario.aggregators.link_bits_per_second = 10e6;
+  config_.scenario.aggregators.link_buffer_bytes = 64_KiB;
+  start_world();
+  run_load(3s, 190ms, 16_KiB);
+  get_receiver().access_behavior().is_settling = false;
+  run_load(15s, 190ms, 16_KiB);
+  EXPECT_EQ(count_connections(0), 0U);
+  get_receiver().access_behavior() = {};
+}
+
 TEST_F(MemberChoiceTest, MemberThatHangsSoonAfterAnOutageLosesItsLoad) {
   start_world();
   for (const bool is_receiving : {false, true}) {

@@ -7,16 +7,17 @@ namespace {
 
 /// Bounds the attaches of a receiver, and with them its share of the database's time.
 constexpr int kMaxMovesPerSettlingTime = 128;
-/// The base wait rises by the elapsed time divided by this.
+/// The bases rise by the elapsed time divided by these.
 constexpr int kBaseWaitDivisor = 100;
-/// A receiver whose datagrams wait longer has no CPU time to spare.
-constexpr Duration kMaxSocketWait = 10ms;
+constexpr int kBaseStoreTimeDivisor = 10'000;
+/// A longer wait for the I/O thread or the database shows that it has no CPU time to spare.
+constexpr Duration kMaxQueueTime = 10ms;
 /// The part of the link that a rebalancing move may fill.
 constexpr double kMaxLinkUtilization = 0.9;
 /// The application's capacity is not known, so rebalancing adds at most this part of the load.
 constexpr double kMaxLoadGrowth = 0.25;
 /// The part of the link that a busy receiver gives to the other moves.
-constexpr double kMinLinkShare = 0.125;
+constexpr double kMinLinkShare = 0.25;
 
 }  // namespace
 
@@ -27,6 +28,14 @@ void MoveAdmission::add_sample(Instant now, const ReceiverLoad& load) {
   if (load.delays.idle_time < elapsed) {
     base_wait_ = std::min(base_wait_ + elapsed / kBaseWaitDivisor, load.delays.peak_wait);
   }
+  if (load.store_time != Duration()) {
+    base_store_time_ =
+        std::min(base_store_time_ + elapsed / kBaseStoreTimeDivisor, load.store_time);
+  }
+}
+
+Duration MoveAdmission::get_store_queue_time(const ReceiverLoad& load) const {
+  return std::max(load.store_time - 2 * base_store_time_ - kMaxQueueTime, Duration());
 }
 
 bool MoveAdmission::has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const {
@@ -39,19 +48,29 @@ std::optional<Duration> MoveAdmission::admit_move(Instant now, const MoveRequest
   const Duration settling_time =
       std::min(kLastingWaitPeriod + 2 * load.delays.peak_wait, kMaxMoveRetryDelay);
   const bool is_rebalancing = request.kind == MoveKind::rebalancing;
+  // At the limit of the database no move gains, although a member with little load has a shorter
+  // wait than the others.
   if (reservation_end_time_ >= now + settling_time || !request.accepts_waits(load.delays) ||
       load.delays.idle_time > request.max_idle_time ||
-      (request.kind != MoveKind::required && load.socket_wait > kMaxSocketWait) ||
+      load.peak_stall_time > request.max_stall_time ||
+      (request.kind <= MoveKind::failback && load.socket_wait > kMaxQueueTime) ||
+      (request.kind != MoveKind::required &&
+       load.delays.peak_wait > (is_rebalancing ? kSlowWait : 2 * base_wait_ + kSlowWait) &&
+       get_store_queue_time(load) != Duration()) ||
       (is_rebalancing && !has_spare_capacity(request, load))) {
     return settling_time;
   }
   const auto rate = static_cast<double>(request.rate);
-  const double spare_rate = std::max({kMaxLinkUtilization * load.link_rate - delivery_rate_,
-                                      is_rebalancing ? 0 : kMinLinkShare * load.link_rate, 1.0});
-  const double share = std::max(
-      {1.0 / kMaxMovesPerSettlingTime,
-       (rate + static_cast<double>(request.backlog_size) / to_seconds(settling_time)) / spare_rate,
-       is_rebalancing ? rate / kMaxLoadGrowth / std::max(delivery_rate_, 1.0) : 0});
+  const double spare_rate = kMaxLinkUtilization * load.link_rate - delivery_rate_;
+  // The backlog of any other move has to be carried somewhere, and would delay all later moves.
+  const double load_share =
+      is_rebalancing
+          ? std::max(
+                (rate + static_cast<double>(request.backlog_size) / to_seconds(settling_time)) /
+                    std::max(spare_rate, 1.0),
+                rate / std::max(kMaxLoadGrowth * delivery_rate_, 1.0))
+          : rate / std::max({spare_rate, kMinLinkShare * load.link_rate, 1.0});
+  const double share = std::max(load_share, 1.0 / kMaxMovesPerSettlingTime);
   reservation_end_time_ =
       std::max(reservation_end_time_, now) +
       from_seconds(to_seconds(settling_time) * std::min(share * load.shard_count, 2.0));

@@ -10,6 +10,10 @@ namespace pullwire {
 /// The state of the receiver that a decision depends on.
 struct ReceiverLoad {
   DelayReport delays;
+  /// See DelayReporter::get_peak_stall_time.
+  Duration peak_stall_time{};
+  /// How long a request to the shared store takes, or 0 if that is not known.
+  Duration store_time{};
   /// The present link estimate and what arrives, in bytes per second, over all shards.
   double link_rate = 0;
   double delivery_rate = 0;
@@ -30,14 +34,18 @@ class MoveAdmission {
                                      const ReceiverLoad& load);
 
  private:
-  /// Returns whether no queue stands in front of the link, the memory or the application.
+  /// Returns by how much a request to the store is slower than its usual variation explains.
+  Duration get_store_queue_time(const ReceiverLoad& load) const;
+  /// Returns whether no queue stands in front of the link, the memory, the application or the
+  /// store.
   bool has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const;
 
   Instant sample_time_;
   /// The smoothed `ReceiverLoad::delivery_rate`.
   double delivery_rate_ = 0;
-  /// The peak wait without a queue. It is a minimum that rises slowly.
+  /// The peak wait and the store's time without a queue. Each is a minimum that rises slowly.
   Duration base_wait_ = kMaxReportedDelay;
+  Duration base_store_time_ = kMaxReportedDelay;
   Instant reservation_end_time_;
 };
 

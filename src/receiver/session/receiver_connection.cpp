@@ -384,7 +384,8 @@ void ReceiverConnection::report_wait(Instant now, bool is_congested) {
   const Duration oldest_age =
       status_.oldest_age + (is_oldest_pending ? now - status_time_ : Duration());
   const Duration wait = std::clamp(oldest_age, receiver_wait, max_wait);
-  context_.delay_reporter.add_wait(&sender_, wait, is_congested ? wait : receiver_wait);
+  context_.delay_reporter.add_wait(
+      &sender_, wait, is_congested || status_.limiter == Limiter::memory ? wait : receiver_wait);
 }
 
 ConnectionStatistics ReceiverConnection::get_statistics(Instant now) const {

@@ -20,6 +20,8 @@ constexpr std::uint64_t kRestartPenaltyFactor = 3;
 /// for this connection for the second.
 constexpr Duration kReceiverStallTime = 1s;
 constexpr Duration kConnectionStallTime = 4s;
+/// After this time without an outcome, the receiver's queue no longer counts as the cause.
+constexpr Duration kMaxStallTime = 30s;
 /// An idle receiver has not shown that it is fast, and all may wait for their common store.
 constexpr Duration kMinWaitForIdleReceiver = 5s;
 /// After `postpone_moves`, only an own wait of this length causes a move.
@@ -43,6 +45,18 @@ Duration get_peak_wait(const DelayReport& delays) {
 Duration get_transfer_time(std::uint64_t size, double rate) {
   return from_seconds(
       std::min(static_cast<double>(size) / std::max(rate, 1.0), to_seconds(kMaxReportedDelay)));
+}
+
+/// A connection in a long queue has no outcome either, but neither has the median sender.
+bool must_leave(const PendingMessages& messages, const ReceiverState& source) {
+  return MovePolicy::is_stalled(messages, source) &&
+         (source.delays.idle_time >= kReceiverStallTime ||
+          messages.stall_time >=
+              std::min(kOwnWaitFactor * source.delays.lasting_wait, kMaxStallTime));
+}
+
+bool is_hung(const PendingMessages& messages, const ReceiverState& source) {
+  return std::min(messages.stall_time, source.delays.idle_time) >= kConnectionStallTime;
 }
 
 }  // namespace
@@ -123,7 +137,7 @@ std::optional<MoveRequest> MovePolicy::plan_move(Instant now, const PendingMessa
   const Duration median_wait = get_median_wait(now, source);
   const std::uint64_t size = messages.is_in_transfer ? messages.size : 0;
   MoveRequest request{
-      .kind = is_stalled(messages, source) ? MoveKind::required : MoveKind::rebalancing,
+      .kind = must_leave(messages, source) ? MoveKind::required : MoveKind::rebalancing,
       .max_wait = median_wait / kMedianWaitFactor - get_transfer_time(size, link_rate),
       .rate = rate_,
       .backlog_size = messages.size};
@@ -137,6 +151,11 @@ std::optional<MoveRequest> MovePolicy::plan_move(Instant now, const PendingMessa
     request.max_wait = std::max(request.max_wait, own_limit);
     // The uplinks of other senders do not concern a message that has arrived.
     request.max_median_wait = messages.is_in_transfer ? request.max_wait : kMaxReportedDelay;
+  }
+  // Any receiver that makes progress is better than one that hangs, however long its queue is.
+  if (is_hung(messages, source) && target.delays.idle_time < kReceiverStallTime) {
+    request.max_wait = request.max_median_wait = kMaxReportedDelay;
+    request.max_stall_time = messages.stall_time / kOwnWaitFactor;
   }
   // The median may be the senders' own transfers, which show nothing about an idle receiver.
   if (const Duration wait = std::max(
@@ -157,8 +176,10 @@ std::optional<MoveRequest> MovePolicy::plan_return(Instant now, const PendingMes
     return std::nullopt;
   }
   MoveRequest request{.rate = rate_, .backlog_size = messages.size};
-  if (!has_new_primary_ && !is_required) {
-    request.kind = is_receiver_slow(now, messages, source) && is_stalled(messages, source)
+  if (has_new_primary_ && !is_required) {
+    request.kind = MoveKind::placement;
+  } else if (!is_required) {
+    request.kind = is_receiver_slow(now, messages, source) && must_leave(messages, source)
                        ? MoveKind::required
                    : has_left_slow_receiver_ ? MoveKind::rebalancing
                                              : MoveKind::failback;
@@ -177,10 +198,12 @@ Duration MovePolicy::get_drain_timeout(const ReceiverState& source, bool is_slow
 
 bool MovePolicy::may_take_over(Instant now, const PendingMessages& messages,
                                const ReceiverState& source, const ReceiverState& target) const {
+  const Duration target_wait = is_hung(messages, source)
+                                   ? std::min(target.delays.peak_wait, target.delays.idle_time)
+                                   : target.delays.peak_wait;
   // A message that is slow everywhere cannot be told from one whose next receiver hangs too. The
   // doubling delay lets the first finish, and the second leave.
-  return is_stalled(messages, source) &&
-         messages.stall_time >= kOwnWaitFactor * target.delays.peak_wait &&
+  return is_stalled(messages, source) && messages.stall_time >= kOwnWaitFactor * target_wait &&
          (!has_taken_over(messages) || now >= takeover_.time + takeover_.delay);
 }
 

@@ -25,9 +25,13 @@ PendingMessages SenderConnection::get_pending_messages(Instant now) {
       .first_size = queue.get_message(first_sequence).size,
       .first_sequence = first_sequence,
       .wait = meter.get_wait(now)};
+  // At a receiver that has outcomes for others, the wait before a drain was one in its queue.
+  const Duration idle_time = get_current_endpoint().get_session()->get_delays().idle_time;
   const Instant stall_start_time =
-      std::min(state_ == State::draining ? drain_->start_time : now,
-               messages.is_in_transfer && state_ != State::draining ? now : now - messages.wait);
+      state_ == State::draining
+          ? std::min(drain_->start_time, now - std::min(messages.wait, idle_time))
+      : messages.is_in_transfer ? now
+                                : now - messages.wait;
   messages.stall_time = now - std::max(stall_start_time, meter.get_outcome_time());
   return messages;
 }
@@ -51,13 +55,15 @@ bool SenderConnection::is_receiver_slow(Instant now) {
 }
 
 std::optional<MoveRequest> SenderConnection::plan_move(Instant now, std::size_t index) {
-  const std::optional<MoveRequest> request =
-      move_policy_.plan_move(now, get_pending_messages(now), get_current_endpoint().get_state(now),
-                             endpoints_[index]->get_state(now));
-  // A draining member is idle, and must stay so while any other makes progress.
-  return request && (!is_ranked() || index < active_count_ || request->kind == MoveKind::required)
-             ? request
-             : std::nullopt;
+  const PendingMessages messages = get_pending_messages(now);
+  const ReceiverState source = get_current_endpoint().get_state(now);
+  // A draining member is idle, and must stay so while the source has outcomes for any sender.
+  if (is_ranked() && index >= active_count_ &&
+      (!MovePolicy::is_stalled(messages, source) ||
+       source.delays.idle_time < messages.stall_time / 2)) {
+    return std::nullopt;
+  }
+  return move_policy_.plan_move(now, messages, source, endpoints_[index]->get_state(now));
 }
 
 bool SenderConnection::check_wait(Instant now) {
@@ -139,12 +145,14 @@ Instant SenderConnection::check_move(Instant now) {
   if (move_probe_.attachment->error) {
     move_probe_.attachment.reset();
     target.postpone_moves(now + kMaxMoveRetryDelay);
-  } else if (!MovePolicy::is_possible_target(now, move_probe_.request, target.get_state(now))) {
-    stop_move_probe(now, move_probe_);
-  } else if (!move_probe_.attachment->reply) {
+  } else if (move_probe_.attachment->reply) {
+    if (const std::optional<Instant> retry_time = finish_move_probe(now, move_probe_)) {
+      target.postpone_moves(*retry_time);
+    }
+  } else if (MovePolicy::is_possible_target(now, move_probe_.request, target.get_state(now))) {
     return kNever;
-  } else if (const std::optional<Instant> retry_time = finish_move_probe(now, move_probe_)) {
-    target.postpone_moves(*retry_time);
+  } else {
+    stop_move_probe(now, move_probe_);
   }
   return now;
 }
@@ -159,15 +167,15 @@ Instant SenderConnection::check_return(Instant now) {
         now, get_pending_messages(now), get_current_endpoint().get_state(now),
         endpoints_[return_probe_.index]->get_state(now),
         is_ranked() && receiver_index_ >= active_count_);
-    if (const Instant return_time =
-            std::max(move_policy_.update_return_time(now, request && is_receiver_slow(now)),
-                     drain_retry_time_);
+    if (!request) {
+      // The backoff starts once the messages of a takeover have outcomes.
+      move_policy_.postpone_return(now);
+      return kNever;
+    }
+    if (const Instant return_time = std::max(
+            move_policy_.update_return_time(now, is_receiver_slow(now)), drain_retry_time_);
         now < return_time) {
       return return_time;
-    }
-    if (!request) {
-      postpone_return(now);
-      return now;
     }
     start_move_probe(now, return_probe_, return_probe_.index, *request);
   } else if (probe->error) {

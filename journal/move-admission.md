@@ -1,0 +1,39 @@
+# The target admits each move
+
+## Problem
+
+At 320,000 messages/s a group confirmed 28 to 50% of its load, and 75 to 99% once moves for slowness were switched off. Each gateway decided alone that another member was "less slow", and took its lane over after 150 ms.
+A takeover repeated batches and messages, which made the next member slow. Reservations, backoffs and report lifetimes damped each gateway, but not 600 of them together.
+
+## Decision
+
+The sender states what a move must gain. The target admits it from its own state, and reserves capacity for it. The move is a drain, and only a member without progress is left by takeover.
+[failover.md](../docs/contributors/failover.md#voluntary-moves) has the rules. A member of release 0.3.0 ignores the request and admits, so the sender also checks the target's latest report.
+
+All figures are single simulated runs. Latencies are the p99 of the worst second, in ms.
+
+| | Release 0.3.0 | First version | Returns paced by rate alone |
+| --- | --- | --- | --- |
+| Links at 96% with a restart: backlog at 15 s and 30 s, in MB | 161; 241 | 138; 190 | 123; 115 |
+| The same: wire bytes per payload byte | 1.129 | 1.099 | 1.099 |
+| `slow-member-link` | 804 | 988 | 999 |
+| `elastic-group` | 138 | Not run | 145 |
+
+A degraded link costs about 190 ms more than before. The likely cause is that the drain request waits in that link's queue, where a takeover did not.
+
+## What failed first
+
+1. **Counting a returning lane's backlog against the target.** One heavy lane reserved up to 6 s of a restarted member, and the group's backlog kept growing. The last column above also has a larger share of the link for returns, and keeps an admitted move although the source's report has aged.
+2. **Taking 4 s without an outcome for a hang.** At the limit of the database a light lane waits that long in the queue, and a target's peak wait omitted the wait for memory. `overload/database.toml` had 62 takeovers and 445 drains.
+   The peak now has that wait, the 4 s count from the start of the drain, and a queue at the database is no spare capacity. Together they gave no takeover and 195 drains.
+3. **Pacing placement by the queue at the database.** At twice the capacity it left 595 drains instead of 571, because a slower pace only spreads the same moves. Placement is now refused while the target and the database both have a queue: 3,200 instead of 2,400 messages/s during that overload, and 10% flagged instead of 29%.
+4. **Comparing a hung member's wait with the target's.** The first lanes overloaded the targets, whose waits then grew as fast as the hang, so 6 of 12 lanes stayed. The comparison is now between the times without any outcome.
+5. **Expecting that a drain flags nothing.** A shared store's drain record does not count for a durable outbox: a copy of the outbox may have attached since, and a restore may have removed every trace of that.
+   Waiting for the messages under way saves their second transfer, but the lane's backlog is still flagged.
+
+## What remains
+
+- Those flags: 3 to 8% of the messages in runs at full size with the first version.
+- A member whose other workers run loses a hung worker's lanes 4 s after the drain's start, not 0.15 s.
+- A batch of 6 s that stops all outcomes of its member counts as a hang after 1 s, so takeovers can still terminate it.
+- A member that stays slow still gets a few lanes back as a test, at the pace of rebalancing.
