@@ -22,3 +22,4 @@ Each page has the runs of one build, the worse and the invalid ones included. [d
 - [Figures of earlier builds](earlier-figures.md)
 - [The series of release 0.3.0](release-series.md)
 - [The full rate on several machines, with admitted moves](full-rate-with-admitted-moves.md)
+- [Goodput past a group's capacity](goodput-past-capacity.md)
