@@ -247,6 +247,29 @@ TEST_F(MovePolicyTest, ReturnsOnlyToAPrimaryWhoseWaitIsNoLonger) {
   EXPECT_FALSE(is_returned()) << "a primary that was left for its waits needs spare capacity";
 }
 
+TEST_F(MovePolicyTest, ReturnIsRefusedForLongOnlyByAPrimaryThatIsMuchSlower) {
+  const std::vector<void (*)(ReceiverLoad&)> changes = {
+      [](ReceiverLoad& load) { load.is_memory_open = false; },
+      [](ReceiverLoad& load) { load.link_rate = 1e6; },
+      [](ReceiverLoad& load) { load.socket_wait = 20ms; },
+      [](ReceiverLoad& load) { load.delays.peak_wait = load.store_time = 102ms; }};
+  messages_ = {};
+  const ReceiverLoad initial_load = load_;
+  for (std::size_t index = 0; index < changes.size(); ++index) {
+    load_ = initial_load;
+    changes[index](load_);
+    policy_.record_move(true);
+    for (int refusal_count = 0; refusal_count < 10; ++refusal_count) {
+      EXPECT_FALSE(is_returned()) << "change " << index;
+      policy_.record_refused_return(now_, now_ + 3s, {}, target_);
+      run_for(3s);
+    }
+    EXPECT_TRUE(is_returned()) << "change " << index;
+  }
+  load_.delays.peak_wait = 300ms;
+  EXPECT_FALSE(is_returned());
+}
+
 TEST_F(MovePolicyTest, StarvedBacklogReturnsAlthoughItsStandbyReportsAShorterWait) {
   set_transfer(100'000'000);
   messages_.wait = 3s;

@@ -35,6 +35,9 @@ constexpr std::uint32_t kMaxReturnExponent = 5;
 /// A primary without load cannot show that it is fast again, so a return to a slow one starts at
 /// this backoff.
 constexpr std::uint32_t kSlowReturnExponent = 3;
+/// A primary without load may never show spare capacity: its link estimate does not rise, and its
+/// memory may be too small to count as open. A return that is refused for this long needs none.
+constexpr Duration kMaxRefusalTime = 30s;
 
 /// Returns the wait that a receiver has recently imposed on its senders.
 Duration get_peak_wait(const DelayReport& delays) {
@@ -187,6 +190,11 @@ std::optional<MoveRequest> MovePolicy::plan_return(Instant now, const PendingMes
     request.max_wait = request.max_median_wait =
         std::max({kMinSlowWait, get_peak_wait(source.delays),
                   get_own_wait(messages, source) / kMedianWaitFactor});
+    // Only a wait that would make the connection leave again then prevents the return.
+    if (first_refusal_time_ <= now - kMaxRefusalTime) {
+      request.kind = std::max(request.kind, MoveKind::placement);
+      request.max_wait = request.max_median_wait = kMedianWaitFactor * request.max_wait;
+    }
   }
   return request;
 }
@@ -229,6 +237,7 @@ void MovePolicy::record_withdrawal(Instant now) {
 
 void MovePolicy::record_move(bool was_receiver_slow) {
   has_left_slow_receiver_ |= was_receiver_slow;
+  first_refusal_time_ = kNever;
   return_failure_count_ =
       std::max(return_failure_count_ + 1, was_receiver_slow ? kSlowReturnExponent : 0);
 }
@@ -236,6 +245,7 @@ void MovePolicy::record_move(bool was_receiver_slow) {
 void MovePolicy::record_refused_return(Instant now, Instant retry_time, const MoveRequest& request,
                                        const ReceiverState& target) {
   return_time_ = retry_time;
+  first_refusal_time_ = std::min(first_refusal_time_, now);
   if (get_peak_wait(target.delays) > kMedianWaitFactor * request.max_wait) {
     return_failure_count_ = std::max(return_failure_count_, kSlowReturnExponent);
     postpone_return(now);

@@ -85,7 +85,10 @@ class MovePolicy {
   /// The connection has left its receiver for an admitted move.
   void record_move(bool was_receiver_slow);
   /// The connection is attached to its primary.
-  void record_arrival() { has_new_primary_ = has_left_slow_receiver_ = false; }
+  void record_arrival() {
+    has_new_primary_ = has_left_slow_receiver_ = false;
+    first_refusal_time_ = kNever;
+  }
   /// Until `time`, waits are expected to differ between the receivers, and only a long one causes a
   /// move.
   void postpone_moves(Instant time) { move_time_ = time; }
@@ -147,6 +150,8 @@ class MovePolicy {
   /// See `postpone_moves`.
   Instant move_time_ = Instant::min();
   Instant return_time_;
+  /// The first refusal of a return since the latest move.
+  Instant first_refusal_time_ = kNever;
   bool has_new_primary_ = false;
   bool has_left_slow_receiver_ = false;
   /// Counts the returns in a row that have failed or have not lasted.
