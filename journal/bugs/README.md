@@ -177,6 +177,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [The lab's gateways exited at their first high message](lab-gateway-refused-urgent-tag.md) | `LabTest.DurableGatewaysSendBothPriorities` |
 | [Overloaded runs with lanes had violations of unknown kinds](undrained-runs-with-lanes.md) |  |
 | [One message crashed the members in turn, without end](fatal-message.md) | `FatalMessageTest` |
+| [Cut paths made a consumer reject a valid message](cuts-reject-valid-message.md) | `FatalMessageTest` |
 | [A starting gateway waited for one member whose store hung](start-waits-for-hung-store.md) | `AGatewayThatStartsDoesNotWaitForAMemberThatIsCutOff` |
 
 ## Memory and scheduling

@@ -7,7 +7,7 @@
 **Cause.** Only the receiver's memory counted hand-overs, and the connection took the message to the next member at once.
 
 **Fix.** A sender names as *suspects* the messages that were pending while it lost three receivers without progress. A receiver with `max_delivery_count` and a shared store hands over one suspect at a time, in a batch of its own.
-It records each such attempt in the store first, and removes it once the application has settled or released the message. An attempt that stays has ended with its process.
+It records each such attempt in the store first, and removes it once the application has settled or released the message. An attempt that [its receiver finds after a restart](cuts-reject-valid-message.md) has ended with its process.
 After `max_delivery_count` of those, but at least 2 and at most 64, the message is rejected.
 
 **Options that were not built.**

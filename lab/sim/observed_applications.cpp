@@ -308,7 +308,9 @@ ObservedReceiver::ObservedReceiver(Environment& environment, const lab::Scenario
       host_(environment, add_store_observer(std::move(config)), *this) {}
 
 ReceiverHostConfig ObservedReceiver::add_store_observer(ReceiverHostConfig config) {
-  config.traits = {.is_transactional = store_ != nullptr, .known_headers = {"known", kNewerHeader}};
+  config.traits = {.is_transactional = store_ != nullptr,
+                   .known_headers = {"known", kNewerHeader},
+                   .receiver_identity = config.name};
   if (store_ != nullptr) {
     oracle_.set_transactional();
   }

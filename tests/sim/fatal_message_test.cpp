@@ -32,18 +32,26 @@ class FatalMessageTest : public WorldTest,
     }
   }
 
-  /// Kills the member that has the first connection of gateway 0, and restarts it after 1 s.
-  void crash_member() {
+  /// Returns the index of the member that has the first connection of gateway 0, if any has.
+  std::optional<std::uint32_t> find_member_index() {
     const SenderHost& host = get_sender().get_host();
     const std::string name =
         host.get_core().get_statistics(host.read_clock()).connections.at(0).receiver_name;
     for (std::uint32_t index = 0; index < kMemberCount; ++index) {
       if (get_receiver(index).get_host().get_config().name == name) {
-        world_->kill_receiver(index);
-        world_->get_environment().get_loop().schedule_after(
-            1s, [this, index] { world_->start_receiver(index); });
-        ++crash_count_;
+        return index;
       }
+    }
+    return std::nullopt;
+  }
+
+  /// Kills that member, and restarts it after 1 s.
+  void crash_member() {
+    if (const std::optional<std::uint32_t> index = find_member_index()) {
+      world_->kill_receiver(*index);
+      world_->get_environment().get_loop().schedule_after(
+          1s, [this, index] { world_->start_receiver(*index); });
+      ++crash_count_;
     }
   }
 
@@ -74,7 +82,9 @@ class FatalMessageTest : public WorldTest,
 TEST_P(FatalMessageTest, OnlyThatMessageIsRejected) {
   const Tag tag = run_with_fatal_message(UINT32_MAX);
   EXPECT_EQ(get_messages()[tag].outcome, Outcome::rejected);
-  EXPECT_EQ(crash_count_, 3 + kMaxDeliveryCount);
+  // The latest crash of each other member does not count yet.
+  EXPECT_GE(crash_count_, 3 + kMaxDeliveryCount);
+  EXPECT_LE(crash_count_, 3 + kMaxDeliveryCount + kMemberCount - 1);
   world_->finish_work(1s);
   EXPECT_EQ(count_delivered(), get_messages().size() - 1);
 }
@@ -110,6 +120,23 @@ TEST_P(FatalMessageTest, AttemptThatEndsInADeferralDoesNotCount) {
   for (ObservedReceiver& receiver : world_->get_receivers()) {
     receiver.access_behavior().is_receiving = true;
   }
+  world_->finish_work(10s);
+  EXPECT_EQ(count_delivered(), 1U);
+}
+
+TEST_P(FatalMessageTest, AttemptOfAMemberThatStillRunsDoesNotCount) {
+  set_hold_time(200s);
+  send_message(0);
+  for (std::uint32_t round = 0; round < 6 + kMaxDeliveryCount; ++round) {
+    world_->run_for(11s);
+    Process& process = get_receiver(find_member_index().value()).get_host().get_process();
+    process.pause();
+    world_->run_for(4s);
+    process.resume();
+  }
+  EXPECT_GT(get_messages().back().handed_count, 3 + kMaxDeliveryCount);
+  set_hold_time(5ms);
+  world_->run_for(200s);
   world_->finish_work(10s);
   EXPECT_EQ(count_delivered(), 1U);
 }

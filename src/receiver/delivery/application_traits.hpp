@@ -32,6 +32,8 @@ struct ApplicationTraits {
   std::vector<std::string> known_headers;
   /// The number of a consumer's workers, each of which receives its own connections. At most 64.
   std::uint32_t partition_count = 1;
+  /// Stays the same after a restart, and differs between receivers that run at the same time.
+  std::string receiver_identity;
 };
 
 }  // namespace pullwire

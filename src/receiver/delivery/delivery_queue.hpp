@@ -212,7 +212,7 @@ class DeliveryQueue {
   /// The mask that `memory_` was last told.
   std::uint64_t idle_partitions_ = 0;
   std::uint64_t last_ticket_ = 0;
-  SuspectIsolator isolator_{max_delivery_count_};
+  SuspectIsolator isolator_{max_delivery_count_, traits_.receiver_identity};
   StorageHealth storage_health_;
   DeliveryList returned_;
   std::vector<Event> events_;

@@ -12,11 +12,11 @@ constexpr Duration kMaxTurnTime = 10s;
 
 }  // namespace
 
-SuspectIsolator::SuspectIsolator(std::uint32_t max_delivery_count)
+SuspectIsolator::SuspectIsolator(std::uint32_t max_delivery_count, std::string receiver_identity)
     : max_attempt_count_(max_delivery_count == 0
                              ? 0
-                             : std::clamp(max_delivery_count, kMinAttemptLimit, kMaxAttemptLimit)) {
-}
+                             : std::clamp(max_delivery_count, kMinAttemptLimit, kMaxAttemptLimit)),
+      receiver_identity_(std::move(receiver_identity)) {}
 
 SuspectIsolator::Step SuspectIsolator::select_step(Instant now, const Delivery& delivery) const {
   const std::shared_ptr<void> token = turn_token_.lock();
@@ -42,12 +42,14 @@ std::optional<AttemptOperation> SuspectIsolator::begin_write(Instant now, Delive
     open_attempts_.push_back({*operation.new_attempt, turn_token_});
   }
   for (const auto& [attempt, token] : open_attempts_) {
-    if (token.expired()) {
-      operation.finished_attempts.push_back(attempt);
-    }
+    (token.expired() ? operation.finished_attempts : operation.running_attempts).push_back(attempt);
   }
   is_write_in_flight_ = operation.new_attempt || !operation.finished_attempts.empty();
-  return is_write_in_flight_ ? std::optional(std::move(operation)) : std::nullopt;
+  if (!is_write_in_flight_) {
+    return std::nullopt;
+  }
+  operation.receiver_identity = receiver_identity_;
+  return operation;
 }
 
 void SuspectIsolator::finish_write(const AttemptOperation& operation, const Result<bool>& result) {

@@ -8,7 +8,8 @@ namespace pullwire {
 
 /// A *suspect* is a message that has been pending while its sender lost several receivers. The
 /// application gets one suspect at a time, each after its attempt has been recorded in the store.
-/// An attempt that stays there has ended with its process. Not thread-safe.
+/// An attempt that the same receiver finds there after a restart has ended with its process. Not
+/// thread-safe.
 class SuspectIsolator {
  public:
   enum class Step : std::uint8_t {
@@ -22,7 +23,7 @@ class SuspectIsolator {
   };
 
   /// With a `max_delivery_count` of 0, no message is a suspect.
-  explicit SuspectIsolator(std::uint32_t max_delivery_count);
+  SuspectIsolator(std::uint32_t max_delivery_count, std::string receiver_identity);
 
   bool is_suspect(const Delivery& delivery) const {
     return max_attempt_count_ != 0 &&
@@ -43,6 +44,7 @@ class SuspectIsolator {
   };
 
   std::uint32_t max_attempt_count_;
+  std::string receiver_identity_;
   std::uint64_t attempt_count_ = 0;
   /// The attempts that may be in the store.
   std::vector<OpenAttempt> open_attempts_;

@@ -1,6 +1,8 @@
 #include "runtime/receiver/receiver_runtime.hpp"
 
 #include <fmt/core.h>
+#include <fmt/format.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <system_error>
@@ -68,6 +70,15 @@ std::uint32_t select_shard_count(const ReceiverOptions& options) {
 
 Error make_closed_error() {
   return {ErrorCode::closed, "the receiver is closed"};
+}
+
+/// Receivers can share a certificate, but not also their host and their addresses.
+std::string make_receiver_identity(const std::string& name,
+                                   const std::vector<std::string>& listen) {
+  utsname host{};
+  ::uname(&host);
+  return fmt::format("{} {} {}", name, static_cast<const char*>(host.nodename),
+                     fmt::join(listen, " "));
 }
 
 }  // namespace
@@ -165,7 +176,9 @@ ReceiverRuntime::ReceiverRuntime(ReceiverOptions options, const BudgetConfig& co
       engine_(std::move(options.credentials), std::move(options.key_log)),
       revocation_store_(options.receipts, engine_, logger_, [this] { verify_peers(); }),
       core_(read_clock(), config, *options.receipts, random_, options.max_delivery_count,
-            options.server_id, {options.transactional, options.known_headers, partition_count}),
+            options.server_id,
+            {options.transactional, options.known_headers, partition_count,
+             make_receiver_identity(engine_.get_credentials().name(), options.listen)}),
       executor_(std::move(options.receipts), core_.get_delivery_queue()),
       authorizer_(std::move(options.authorize)),
       addresses_(listeners.get_addresses()),

@@ -144,6 +144,9 @@ void visit_fields(auto& visit, Is<DeliveryAttempt> auto& attempt) {
   visit(attempt.message_id.stream_id, attempt.message_id.sequence, attempt.owner_token,
         attempt.attempt_number);
 }
+void visit_fields(auto& visit, Is<StoredAttempt> auto& stored) {
+  visit(stored.attempt, stored.receiver_identity, stored.has_process_ended);
+}
 void visit_fields(auto& visit, Is<AttemptRow> auto& row) {
   visit(row.attempts);
 }

@@ -211,10 +211,18 @@ struct DeliveryAttempt {
   bool operator==(const DeliveryAttempt&) const = default;
 };
 
+struct StoredAttempt {
+  DeliveryAttempt attempt;
+  /// As in ApplicationTraits.
+  std::string receiver_identity;
+  /// Set by a later process of that receiver. Until then, its process may only be slow or cut off.
+  bool has_process_ended = false;
+};
+
 /// The store has at most one.
 struct AttemptRow {
   /// The unfinished ones, the oldest first.
-  std::vector<DeliveryAttempt> attempts;
+  std::vector<StoredAttempt> attempts;
 };
 
 struct GroupList {

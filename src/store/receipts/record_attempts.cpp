@@ -6,21 +6,28 @@ namespace {
 /// Each crash leaves one attempt in the row. Beyond this many, the oldest is dropped.
 constexpr std::size_t kMaxStoredAttemptCount = 1024;
 
-bool apply_operation(const AttemptOperation& operation, std::vector<DeliveryAttempt>& attempts) {
-  for (const DeliveryAttempt& attempt : operation.finished_attempts) {
-    std::erase(attempts, attempt);
+bool apply_operation(const AttemptOperation& operation, std::vector<StoredAttempt>& attempts) {
+  std::erase_if(attempts, [&](const StoredAttempt& stored) {
+    return std::ranges::count(operation.finished_attempts, stored.attempt) != 0;
+  });
+  for (StoredAttempt& stored : attempts) {
+    stored.has_process_ended |= stored.receiver_identity == operation.receiver_identity &&
+                                std::ranges::count(operation.running_attempts, stored.attempt) == 0;
   }
   if (!operation.new_attempt) {
     return true;
   }
-  if (std::ranges::count(attempts, operation.new_attempt->message_id,
-                         &DeliveryAttempt::message_id) >= operation.max_attempt_count) {
+  const auto is_crash = [&](const StoredAttempt& stored) {
+    return stored.has_process_ended &&
+           stored.attempt.message_id == operation.new_attempt->message_id;
+  };
+  if (std::ranges::count_if(attempts, is_crash) >= operation.max_attempt_count) {
     return false;
   }
   if (attempts.size() >= kMaxStoredAttemptCount) {
     attempts.erase(attempts.begin());
   }
-  attempts.push_back(*operation.new_attempt);
+  attempts.push_back({*operation.new_attempt, operation.receiver_identity});
   return true;
 }
 

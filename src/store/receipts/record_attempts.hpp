@@ -8,9 +8,13 @@ namespace pullwire {
 struct AttemptOperation {
   /// Empty if the operation only removes attempts.
   std::optional<DeliveryAttempt> new_attempt;
-  /// `new_attempt` is refused if its message has this many unfinished attempts.
+  /// `new_attempt` is refused if its message has this many attempts whose processes have ended.
   std::uint32_t max_attempt_count = 0;
   std::vector<DeliveryAttempt> finished_attempts;
+  /// The other attempts of this process. Any further one of `receiver_identity` is of an earlier
+  /// one.
+  std::vector<DeliveryAttempt> running_attempts;
+  std::string receiver_identity;
 };
 
 /// Takes one operation. Returns false if it has refused `new_attempt`.
