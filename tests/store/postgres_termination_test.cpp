@@ -1,5 +1,6 @@
 // PostgreSQL: which stalled transactions a store ends, and which it spares.
 #include <future>
+#include <thread>
 
 #include "tests/runtime/endpoints.hpp"
 #include "tests/store/store_backends.hpp"
@@ -56,6 +57,33 @@ TEST_F(PostgresTermination, AWriteSparesTheApplicationsOwnTransaction) {
   EXPECT_EQ(write.wait_for(1s), std::future_status::timeout);
   PQclear(PQexec(client.get(), "COMMIT"));
   EXPECT_EQ(write.get(), "0-1 consumed, 1-2 forgotten");
+}
+
+TEST_F(PostgresTermination, ATakeoverWaitsForALongTransactionOfShortStatements) {
+  store_ = require_value(backend_.open_store(200ms));
+  const ConnectionHandle client = pause_in_claim();
+  const auto run_statements = [&](int count) {
+    // A pipeline keeps the server busy, also while this process has no CPU time.
+    PQenterPipelineMode(client.get());
+    for (int index = 0; index <= count; ++index) {
+      PQsendQueryParams(client.get(), index < count ? "SELECT pg_sleep(0.1)" : "COMMIT", 0, nullptr,
+                        nullptr, nullptr, nullptr, 0);
+    }
+    return PQpipelineSync(client.get());
+  };
+  // They take 25 times `takeover_timeout`.
+  ASSERT_EQ(run_statements(50), 1);
+  EXPECT_EQ(connection_.read_outcomes(*store_), "0-1 consumed");
+}
+
+TEST_F(PostgresTermination, ATakeoverEndsAnEndlessTransactionOfShortStatements) {
+  const ConnectionHandle client = pause_in_claim();
+  const std::jthread application([&](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested() && PQstatus(client.get()) == CONNECTION_OK) {
+      PQclear(PQexec(client.get(), "SELECT pg_sleep(0.01)"));
+    }
+  });
+  EXPECT_EQ(connection_.read_outcomes(*store_), "");
 }
 
 TEST_F(PostgresTermination, BehindATransactionPoolerATakeoverEndsOnlyItsOwnBlocker) {

@@ -20,8 +20,8 @@ struct StoreOptions {
   /// A statement with no reply after this long fails, and its connection is replaced.
   Duration statement_timeout = std::chrono::seconds(10);
   /// A takeover terminates the server processes that hold its locks and have waited this long for
-  /// their client, or whose transaction is 20 times as old. This needs the same database role, or
-  /// membership of `pg_signal_backend`.
+  /// their client, whose statement is 20 times as old, or whose transaction is 150 times as old.
+  /// This needs the same database role, or membership of `pg_signal_backend`.
   Duration takeover_timeout = std::chrono::milliseconds(200);
 };
 
