@@ -17,3 +17,6 @@
 **Cost.** A fatal message can crash each other member once more, because a member marks its attempts only at its next suspect. The crashes of a receiver whose host name changes at each restart never count.
 
 **Test.** `FatalMessageTest.AttemptOfAMemberThatStillRunsDoesNotCount`. `OnlyThatMessageIsRejected` now bounds the crashes from both sides instead of expecting the lower bound.
+
+**What remains.** The same cuts still make the whole backlog suspects. After a table lock, 6,000 messages took 38 s instead of 0.2 s (`ThreeFailoversSlowTheBacklog`).
+Naming only the first suspects was not built: a fatal message far behind a deferred one would then never be found.
