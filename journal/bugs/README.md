@@ -178,6 +178,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Overloaded runs with lanes had violations of unknown kinds](undrained-runs-with-lanes.md) |  |
 | [One message crashed the members in turn, without end](fatal-message.md) | `FatalMessageTest` |
 | [Cut paths made a consumer reject a valid message](cuts-reject-valid-message.md) | `FatalMessageTest` |
+| [Crashes of another gateway's message rejected valid messages](fatal-message-rejects-others.md) | `LastAttemptTest` |
+| [A clean close counted as a crash of a message](close-counts-as-crash.md) | `test_close_after_a_deferral_counts_as_no_crash` |
 | [A starting gateway waited for one member whose store hung](start-waits-for-hung-store.md) | `AGatewayThatStartsDoesNotWaitForAMemberThatIsCutOff` |
 
 ## Memory and scheduling

@@ -114,6 +114,8 @@ struct Delivery {
   RetryState retry;
   /// Of a suspect, from the record of its attempt until its release. See SuspectIsolator.
   std::shared_ptr<void> attempt_token;
+  /// From its hand-over until its release, if the receiver isolates suspects.
+  std::shared_ptr<void> hand_over_token;
   /// The latest ownership check that covered it, or 0, and when that check began.
   std::uint64_t check_round = 0;
   Instant check_time;

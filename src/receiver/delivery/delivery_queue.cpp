@@ -131,8 +131,7 @@ bool DeliveryQueue::needs_ownership_check(const Delivery& delivery) const {
 }
 
 SuspectIsolator::Step DeliveryQueue::select_step(Instant now, const Delivery& delivery) const {
-  return isolator_.is_suspect(delivery) && is_store_shared_ ? isolator_.select_step(now, delivery)
-                                                            : SuspectIsolator::Step::hand_over;
+  return is_store_shared_ ? isolator_.select_step(now, delivery) : SuspectIsolator::Step::hand_over;
 }
 
 void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryList& handed) {
@@ -199,6 +198,7 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
     delivery.is_redelivered |=
         delivery.has_increasing_tag && delivery.source->foreign_tags.contains(delivery.tag);
     delivery.check_round = 0;
+    isolator_.record_hand_over(delivery);
     std::atomic<std::uint64_t>& handed_end = delivery.stream->handed_end;
     if (delivery.id.sequence >= handed_end.load(std::memory_order_relaxed)) {
       handed_end.store(delivery.id.sequence + 1, std::memory_order_relaxed);
@@ -216,23 +216,33 @@ void DeliveryQueue::pop_ready(Instant now, const PopRequest& request, DeliveryLi
   publish_state();
 }
 
-std::unique_ptr<StoreRequest> DeliveryQueue::take_attempt_write(Instant now, Partition& partition) {
-  const ReadyQueue::Deliveries& selection = partition.ready.get_selection();
-  std::optional<AttemptOperation> operation =
-      isolator_.begin_write(now, selection.empty() ? nullptr : selection.front().get());
+std::unique_ptr<StoreRequest> DeliveryQueue::take_attempt_write(Instant now, Partition& partition,
+                                                                Delivery* next_delivery) {
+  std::optional<AttemptOperation> operation = isolator_.begin_write(now, next_delivery);
   if (!operation) {
     return nullptr;
   }
   partition.is_check_in_flight = true;
   return make_store_request(
       record_attempts, std::vector{*std::move(operation)},
-      [this, &partition](Instant time, const auto& operations, const Result<bool>& result) {
+      [this, &partition](Instant time, const auto& operations, const auto& result) {
         const std::scoped_lock result_lock(mutex_);
         partition.is_check_in_flight = false;
-        isolator_.finish_write(operations.front(), result);
+        isolator_.finish_write(time, operations.front(), result);
         storage_health_.report_result(result ? Status() : result.error(), events_);
         partition.check_time = result ? partition.check_time : time + kStorageRetryInterval;
       });
+}
+
+bool DeliveryQueue::is_writing_attempts() const {
+  const std::scoped_lock lock(mutex_);
+  return isolator_.is_write_in_flight();
+}
+
+std::unique_ptr<StoreRequest> DeliveryQueue::take_attempt_removal(Instant now) {
+  const std::scoped_lock lock(mutex_);
+  isolator_.finish_attempts();
+  return take_attempt_write(now, partitions_.front(), nullptr);
 }
 
 std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
@@ -243,7 +253,8 @@ std::unique_ptr<StoreRequest> DeliveryQueue::take_check(Instant now,
   if (!is_store_shared_ || partition.is_check_in_flight || now < partition.check_time) {
     return nullptr;
   }
-  if (std::unique_ptr<StoreRequest> write = take_attempt_write(now, partition)) {
+  Delivery* next_delivery = selection.empty() ? nullptr : selection.front().get();
+  if (std::unique_ptr<StoreRequest> write = take_attempt_write(now, partition, next_delivery)) {
     return write;
   }
   if (!partition.is_check_requested || selection.empty()) {
@@ -357,6 +368,7 @@ void DeliveryQueue::release_delivery(Instant now, std::unique_ptr<Delivery> deli
   RetrySchedule& retries = get_partition(*delivery->source).retries;
   RetryState& retry = delivery->retry;
   delivery->attempt_token.reset();
+  delivery->hand_over_token.reset();
   retry.failure_count += delay ? 0 : 1;
   if (!delay && retry.failure_count == max_delivery_count_) {
     reject_at_limit(std::move(delivery),

@@ -87,6 +87,10 @@ class DeliveryQueue {
   void pop_deliveries(Instant now, const PopRequest& request, DeliveryList& handed);
   /// Returns the ownership check or the record of attempts that a `pop_deliveries` needed, or null.
   std::unique_ptr<StoreRequest> take_check(Instant now, std::uint32_t partition_index = 0);
+  bool is_writing_attempts() const;
+  /// For a receiver that closes, which is no crash. Returns the write that removes its attempts, or
+  /// null if it has none or `is_writing_attempts`.
+  std::unique_ptr<StoreRequest> take_attempt_removal(Instant now);
   /// Without a `delay`, it counts as a failure and waits for `get_retry_delay`.
   void release_delivery(Instant now, std::unique_ptr<Delivery> delivery,
                         std::optional<Duration> delay);
@@ -189,10 +193,10 @@ class DeliveryQueue {
                      DeliveryList& removed);
   void return_released(std::unique_ptr<Delivery> delivery);
   void reject_at_limit(std::unique_ptr<Delivery> delivery, std::string_view reason);
-  /// Returns `hand_over` for a message that is no suspect.
   SuspectIsolator::Step select_step(Instant now, const Delivery& delivery) const;
   /// Returns null if no write is due.
-  std::unique_ptr<StoreRequest> take_attempt_write(Instant now, Partition& partition);
+  std::unique_ptr<StoreRequest> take_attempt_write(Instant now, Partition& partition,
+                                                   Delivery* next_delivery);
   /// The check covers the messages of `sources` up to `last_ticket`.
   void finish_check(Instant now, Partition& partition, const CheckedSources& sources,
                     std::uint64_t last_ticket, const Result<std::vector<CheckResult>>& results);

@@ -9,6 +9,8 @@ constexpr std::uint32_t kMinAttemptLimit = 2;
 constexpr std::uint32_t kMaxAttemptLimit = 64;
 /// A suspect that the application holds delays the other suspects for this long.
 constexpr Duration kMaxTurnTime = 10s;
+/// An exclusive attempt begins after this time although the application still holds other messages.
+constexpr Duration kMaxExclusionWait = 5s;
 
 }  // namespace
 
@@ -16,12 +18,19 @@ SuspectIsolator::SuspectIsolator(std::uint32_t max_delivery_count, std::string r
     : max_attempt_count_(max_delivery_count == 0
                              ? 0
                              : std::clamp(max_delivery_count, kMinAttemptLimit, kMaxAttemptLimit)),
-      receiver_identity_(std::move(receiver_identity)) {}
+      receiver_identity_(std::move(receiver_identity)),
+      hand_over_token_(max_delivery_count == 0 ? nullptr : std::make_shared<bool>()) {}
 
 SuspectIsolator::Step SuspectIsolator::select_step(Instant now, const Delivery& delivery) const {
+  if (!is_suspect(delivery)) {
+    const bool is_excluded = exclusion_deadline_ && now < turn_end_time_ && !turn_token_.expired();
+    return is_excluded ? Step::wait : Step::hand_over;
+  }
   const std::shared_ptr<void> token = turn_token_.lock();
   if (token != nullptr && token == delivery.attempt_token) {
-    return turn_step_;
+    const bool has_other_messages =
+        exclusion_deadline_ && now < *exclusion_deadline_ && hand_over_token_.use_count() > 1;
+    return has_other_messages ? Step::wait : turn_step_;
   }
   return is_write_in_flight_ || (token != nullptr && now < turn_end_time_) ? Step::wait
                                                                            : Step::record;
@@ -32,8 +41,12 @@ std::optional<AttemptOperation> SuspectIsolator::begin_write(Instant now, Delive
     return std::nullopt;
   }
   AttemptOperation operation{.max_attempt_count = max_attempt_count_};
-  if (next_delivery != nullptr && is_suspect(*next_delivery) &&
-      select_step(now, *next_delivery) == Step::record) {
+  if (next_delivery != nullptr && select_step(now, *next_delivery) == Step::record) {
+    const std::shared_ptr<void> token = turn_token_.lock();
+    if (token == nullptr || token != next_delivery->attempt_token || now >= turn_end_time_) {
+      exclusion_deadline_.reset();
+    }
+    operation.is_exclusive = exclusion_deadline_.has_value();
     operation.new_attempt = {next_delivery->id, next_delivery->source->ownership.owner_token,
                              ++attempt_count_};
     turn_token_ = next_delivery->attempt_token = std::make_shared<bool>();
@@ -52,7 +65,8 @@ std::optional<AttemptOperation> SuspectIsolator::begin_write(Instant now, Delive
   return operation;
 }
 
-void SuspectIsolator::finish_write(const AttemptOperation& operation, const Result<bool>& result) {
+void SuspectIsolator::finish_write(Instant now, const AttemptOperation& operation,
+                                   const Result<AttemptResult>& result) {
   is_write_in_flight_ = false;
   // A failed write may have committed. The next one replaces its token, and so removes its attempt.
   if (!result) {
@@ -61,8 +75,17 @@ void SuspectIsolator::finish_write(const AttemptOperation& operation, const Resu
   std::erase_if(open_attempts_, [&](const OpenAttempt& open) {
     return std::ranges::count(operation.finished_attempts, open.attempt) != 0;
   });
-  if (operation.new_attempt) {
-    turn_step_ = *result ? Step::hand_over : Step::reject;
+  if (*result == AttemptResult::needs_exclusion) {
+    exclusion_deadline_ = now + kMaxExclusionWait;
+    turn_end_time_ = now + kMaxTurnTime;
+  } else if (operation.new_attempt) {
+    turn_step_ = *result == AttemptResult::recorded ? Step::hand_over : Step::reject;
+  }
+}
+
+void SuspectIsolator::finish_attempts() {
+  for (OpenAttempt& open : open_attempts_) {
+    open.token.reset();
   }
 }
 

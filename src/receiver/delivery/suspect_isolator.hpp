@@ -8,12 +8,13 @@ namespace pullwire {
 
 /// A *suspect* is a message that has been pending while its sender lost several receivers. The
 /// application gets one suspect at a time, each after its attempt has been recorded in the store.
-/// An attempt that the same receiver finds there after a restart has ended with its process. Not
-/// thread-safe.
+/// An attempt that the same receiver finds there after a restart has ended with its process. One
+/// that can reach the limit is *exclusive*: the application has no other message, which could end
+/// the process. Not thread-safe.
 class SuspectIsolator {
  public:
   enum class Step : std::uint8_t {
-    /// Another suspect has the turn.
+    /// Another suspect has the turn, or the application has other messages.
     wait,
     /// It needs `begin_write`, or the result of that write.
     record,
@@ -29,11 +30,15 @@ class SuspectIsolator {
     return max_attempt_count_ != 0 &&
            delivery.id.sequence < delivery.source->suspect_end.load(std::memory_order_relaxed);
   }
-  /// Requires `is_suspect`.
   Step select_step(Instant now, const Delivery& delivery) const;
+  void record_hand_over(Delivery& delivery) const { delivery.hand_over_token = hand_over_token_; }
   /// Returns the write that is due, if any. `next_delivery` may be null.
   std::optional<AttemptOperation> begin_write(Instant now, Delivery* next_delivery);
-  void finish_write(const AttemptOperation& operation, const Result<bool>& result);
+  void finish_write(Instant now, const AttemptOperation& operation,
+                    const Result<AttemptResult>& result);
+  bool is_write_in_flight() const { return is_write_in_flight_; }
+  /// Makes the next write remove all attempts, also those whose messages are unsettled.
+  void finish_attempts();
   std::uint32_t get_max_attempt_count() const { return max_attempt_count_; }
 
  private:
@@ -45,6 +50,8 @@ class SuspectIsolator {
 
   std::uint32_t max_attempt_count_;
   std::string receiver_identity_;
+  /// Each message that the application has holds a copy. Null if no message is a suspect.
+  std::shared_ptr<void> hand_over_token_;
   std::uint64_t attempt_count_ = 0;
   /// The attempts that may be in the store.
   std::vector<OpenAttempt> open_attempts_;
@@ -52,6 +59,8 @@ class SuspectIsolator {
   std::weak_ptr<void> turn_token_;
   Step turn_step_ = Step::record;
   Instant turn_end_time_ = Instant::min();
+  /// If the turn is exclusive, until when it waits for the messages that the application has.
+  std::optional<Instant> exclusion_deadline_;
   bool is_write_in_flight_ = false;
 };
 

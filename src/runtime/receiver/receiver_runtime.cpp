@@ -440,6 +440,23 @@ void ReceiverRuntime::wait_for_shards(bool (ReceiverShard::*condition)() const,
   }
 }
 
+void ReceiverRuntime::remove_delivery_attempts(const std::function<Instant()>& get_deadline) {
+  DeliveryQueue& queue = core_.get_delivery_queue();
+  const auto wait_for_write = [&] {
+    while (queue.is_writing_attempts() && read_clock() < get_deadline()) {
+      std::this_thread::sleep_until(std::min(get_deadline(), make_deadline(kDrainPollInterval)));
+    }
+  };
+  const auto finish_write = [](StoreRequest& write) { write.complete(read_clock()); };
+  wait_for_write();
+  if (auto write = queue.take_attempt_removal(read_clock())) {
+    if (const auto executed = executor_.execute_request(std::move(write), finish_write)) {
+      finish_write(*executed);
+    }
+    wait_for_write();
+  }
+}
+
 Status ReceiverRuntime::close(Duration timeout) {
   return close(timeout, kMinFinalWriteTime);
 }
@@ -463,8 +480,9 @@ Status ReceiverRuntime::close(Duration timeout, Duration min_write_time) {
   wait_for_shards(&ReceiverShard::is_drained, [this] { return drain_deadline_.load(); });
   std::ranges::for_each(shard_threads_, &ShardThread::end_ownerships);
   const Instant write_deadline = make_deadline(min_write_time);
-  wait_for_shards(&ReceiverShard::has_finished_writes,
-                  [&] { return std::max(drain_deadline_.load(), write_deadline); });
+  const auto get_write_deadline = [&] { return std::max(drain_deadline_.load(), write_deadline); };
+  wait_for_shards(&ReceiverShard::has_finished_writes, get_write_deadline);
+  remove_delivery_attempts(get_write_deadline);
   revocation_store_.close(std::max(drain_deadline_.load(), write_deadline));
   std::ranges::for_each(handshake_threads_, &HandshakeThread::stop);
   executor_.cancel_requests();

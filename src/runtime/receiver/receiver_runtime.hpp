@@ -57,6 +57,8 @@ class ReceiverRuntime : public ProcessBound {
   /// Waits until `condition` holds for every shard, or until `get_deadline()`.
   void wait_for_shards(bool (ReceiverShard::*condition)() const,
                        const std::function<Instant()>& get_deadline);
+  /// Tries once to remove this process's attempts at suspects, which would count as crashes.
+  void remove_delivery_attempts(const std::function<Instant()>& get_deadline);
 
   const bool acknowledges_explicitly_;
   const Logger logger_;

@@ -6,7 +6,8 @@ namespace {
 /// Each crash leaves one attempt in the row. Beyond this many, the oldest is dropped.
 constexpr std::size_t kMaxStoredAttemptCount = 1024;
 
-bool apply_operation(const AttemptOperation& operation, std::vector<StoredAttempt>& attempts) {
+AttemptResult apply_operation(const AttemptOperation& operation,
+                              std::vector<StoredAttempt>& attempts) {
   std::erase_if(attempts, [&](const StoredAttempt& stored) {
     return std::ranges::count(operation.finished_attempts, stored.attempt) != 0;
   });
@@ -15,37 +16,45 @@ bool apply_operation(const AttemptOperation& operation, std::vector<StoredAttemp
                                 std::ranges::count(operation.running_attempts, stored.attempt) == 0;
   }
   if (!operation.new_attempt) {
-    return true;
+    return AttemptResult::recorded;
   }
   const auto is_crash = [&](const StoredAttempt& stored) {
     return stored.has_process_ended &&
            stored.attempt.message_id == operation.new_attempt->message_id;
   };
   if (std::ranges::count_if(attempts, is_crash) >= operation.max_attempt_count) {
-    return false;
+    return AttemptResult::refused;
+  }
+  // Each unfinished attempt may yet turn out to be a crash.
+  const auto attempt_count = std::ranges::count_if(attempts, [&](const StoredAttempt& stored) {
+    return stored.attempt.message_id == operation.new_attempt->message_id;
+  });
+  if (attempt_count + 1 >= operation.max_attempt_count && !operation.is_exclusive) {
+    return AttemptResult::needs_exclusion;
   }
   if (attempts.size() >= kMaxStoredAttemptCount) {
     attempts.erase(attempts.begin());
   }
   attempts.push_back({*operation.new_attempt, operation.receiver_identity});
-  return true;
+  return AttemptResult::recorded;
 }
 
 }  // namespace
 
-Result<bool> record_attempts(ReceiptStore& store, std::span<const AttemptOperation> operations) {
-  bool is_accepted = false;
+Result<AttemptResult> record_attempts(ReceiptStore& store,
+                                      std::span<const AttemptOperation> operations) {
+  AttemptResult result = AttemptResult::refused;
   const Status status = run_transaction(
       store, TransactionKind::write, [&](ReceiptTransaction& /*transaction*/, RowCache& cache) {
         CachedRow& cached = cache.request_locked_row({static_cast<char>(RowKind::attempts)});
         Status loaded = cache.load_rows();
         if (loaded) {
-          is_accepted =
+          result =
               apply_operation(operations.front(), cached.change_content<AttemptRow>().attempts);
         }
         return loaded;
       });
-  return status ? Result<bool>(is_accepted) : status.error();
+  return status ? Result(result) : status.error();
 }
 
 }  // namespace pullwire
