@@ -101,6 +101,24 @@ TEST_F(MoveAdmissionTest, QueueAtTheDatabaseStopsAllButRequiredMoves) {
   EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::required}));
 }
 
+TEST_F(MoveAdmissionTest, QueueThatStandsFromTheStartIsNoBaseWait) {
+  admission_ = {};
+  load_.store_time = 500ms;
+  load_.delays.peak_wait = 800ms;
+  run_for(5s);
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::required, .max_wait = 1s}));
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::required}));
+}
+
+TEST_F(MoveAdmissionTest, LongQueueStopsPlacementUntilItProvesSteady) {
+  load_.delays.peak_wait = 2s;
+  load_.delays.idle_time = 1min;
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+  run_for(1min);
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+}
+
 /// The connection's first message has arrived at its member, and has waited 1 s there.
 class MovePolicyTest : public MoveAdmissionTest {
  protected:
@@ -154,6 +172,33 @@ TEST_F(MovePolicyTest, WaitMustLastUnlessTheReceiverReportsThatItDoes) {
 TEST_F(MovePolicyTest, PausesOfTheReceiverAreNoLastingWait) {
   source_.delays.recurring_pause = 300ms;
   EXPECT_FALSE(is_moved());
+  source_.delays.lasting_wait = 600ms;
+  EXPECT_FALSE(is_moved());
+  source_.delays.lasting_wait = 1200ms;
+  EXPECT_TRUE(is_moved());
+}
+
+TEST_F(MovePolicyTest, FallingWaitCausesAMoveOnlyIfItStopsFalling) {
+  const auto is_moved_at_wait = [&](Duration wait) {
+    now_ += 500ms;
+    messages_.wait = wait;
+    policy_.record_wait(now_, messages_, source_);
+    return is_moved();
+  };
+  EXPECT_TRUE(is_moved_at_wait(2s));
+  EXPECT_TRUE(is_moved_at_wait(1900ms));
+  EXPECT_FALSE(is_moved_at_wait(1400ms));
+  EXPECT_FALSE(is_moved_at_wait(1s));
+  now_ += 1s;
+  EXPECT_TRUE(is_moved_at_wait(1s));
+}
+
+TEST_F(MovePolicyTest, OnlyARecentReportShowsThatTheSourceHasRecovered) {
+  source_.report_time = now_;
+  EXPECT_FALSE(policy_.has_recovered(now_, messages_, source_));
+  messages_.wait = 0s;
+  EXPECT_TRUE(policy_.has_recovered(now_, messages_, source_));
+  EXPECT_FALSE(policy_.has_recovered(now_ + 1s, messages_, source_));
 }
 
 TEST_F(MovePolicyTest, BacklogThatWouldWaitForAnyLinkStays) {

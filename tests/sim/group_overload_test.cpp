@@ -44,10 +44,9 @@ TEST(GroupOverloadTest, KeepsItsGoodputAtTheLimitOfTheDatabase) {
   const lab::Json summary = simulate_database_limit();
   EXPECT_GE(compute_goodput(summary, 12, 22), 0.85 * kCapacity);
   EXPECT_EQ(summary["reconnects_by_cause"]["slow_member"], 0);
-  if (summary["reconnects"] > kGatewayCount || summary["flagged_percent"] >= 1) {
-    GTEST_SKIP() << "expected failure: lanes widen whenever the database has no queue, and each "
-                    "move flags a backlog: "
-                 << summary["reconnects_by_cause"] << ", " << summary["flagged_percent"]
+  EXPECT_LE(summary["reconnects"], kGatewayCount);
+  if (summary["flagged_percent"] >= 1) {
+    GTEST_SKIP() << "expected failure: each move flags a backlog: " << summary["flagged_percent"]
                  << "% flagged";
   }
 }

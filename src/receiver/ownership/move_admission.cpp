@@ -12,6 +12,11 @@ constexpr int kBaseWaitDivisor = 100;
 constexpr int kBaseStoreTimeDivisor = 10'000;
 /// A longer wait for the I/O thread or the database shows that it has no CPU time to spare.
 constexpr Duration kMaxQueueTime = 10ms;
+/// A receiver with a longer queue is overloaded itself, so more lanes there gain nothing.
+constexpr Duration kMaxPlacementQueueTime = 1s;
+/// At a busy store, one batch can stop a member's outcomes for seconds. A required move must then
+/// accept this wait, as that from a draining member or from one that hangs does.
+constexpr Duration kMinWaitAtBusyStore = 4s;
 /// The part of the link that a rebalancing move may fill.
 constexpr double kMaxLinkUtilization = 0.9;
 /// The application's capacity is not known, so rebalancing adds at most this part of the load.
@@ -25,7 +30,7 @@ void MoveAdmission::add_sample(Instant now, const ReceiverLoad& load) {
   const Duration elapsed = std::min(now - std::exchange(sample_time_, now), kLastingWaitPeriod);
   delivery_rate_ +=
       (load.delivery_rate - delivery_rate_) * to_seconds(elapsed) / to_seconds(kLastingWaitPeriod);
-  if (load.delays.idle_time < elapsed) {
+  if (load.delays.idle_time < elapsed || load.delays.peak_wait > base_wait_) {
     base_wait_ = std::min(base_wait_ + elapsed / kBaseWaitDivisor, load.delays.peak_wait);
   }
   if (load.store_time != Duration()) {
@@ -35,7 +40,7 @@ void MoveAdmission::add_sample(Instant now, const ReceiverLoad& load) {
 }
 
 Duration MoveAdmission::get_store_queue_time(const ReceiverLoad& load) const {
-  return std::max(load.store_time - 2 * base_store_time_ - kMaxQueueTime, Duration());
+  return std::max(load.store_time - base_store_time_ - kMaxQueueTime, Duration());
 }
 
 bool MoveAdmission::has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const {
@@ -43,21 +48,31 @@ bool MoveAdmission::has_spare_capacity(const MoveRequest& request, const Receive
          delivery_rate_ + static_cast<double>(request.rate) <= kMaxLinkUtilization * load.link_rate;
 }
 
+bool MoveAdmission::is_too_busy(const MoveRequest& request, const ReceiverLoad& load) const {
+  const bool is_rebalancing = request.kind == MoveKind::rebalancing;
+  // At the limit of the database no move gains, although a member with little load has a shorter
+  // wait than the others.
+  const bool is_store_busy =
+      load.delays.peak_wait > (is_rebalancing ? kSlowWait : 2 * base_wait_ + kSlowWait) &&
+      get_store_queue_time(load) != Duration();
+  if (request.kind == MoveKind::required) {
+    return is_store_busy && request.max_wait < kMinWaitAtBusyStore;
+  }
+  if (request.kind == MoveKind::placement) {
+    return is_store_busy || load.delays.peak_wait > 2 * base_wait_ + kMaxPlacementQueueTime;
+  }
+  return is_store_busy || load.socket_wait > kMaxQueueTime ||
+         (is_rebalancing && !has_spare_capacity(request, load));
+}
+
 std::optional<Duration> MoveAdmission::admit_move(Instant now, const MoveRequest& request,
                                                   const ReceiverLoad& load) {
   const Duration settling_time =
       std::min(kLastingWaitPeriod + 2 * load.delays.peak_wait, kMaxMoveRetryDelay);
   const bool is_rebalancing = request.kind == MoveKind::rebalancing;
-  // At the limit of the database no move gains, although a member with little load has a shorter
-  // wait than the others.
   if (reservation_end_time_ >= now + settling_time || !request.accepts_waits(load.delays) ||
       load.delays.idle_time > request.max_idle_time ||
-      load.peak_stall_time > request.max_stall_time ||
-      (request.kind <= MoveKind::failback && load.socket_wait > kMaxQueueTime) ||
-      (request.kind != MoveKind::required &&
-       load.delays.peak_wait > (is_rebalancing ? kSlowWait : 2 * base_wait_ + kSlowWait) &&
-       get_store_queue_time(load) != Duration()) ||
-      (is_rebalancing && !has_spare_capacity(request, load))) {
+      load.peak_stall_time > request.max_stall_time || is_too_busy(request, load)) {
     return settling_time;
   }
   const auto rate = static_cast<double>(request.rate);

@@ -34,18 +34,21 @@ class MoveAdmission {
                                      const ReceiverLoad& load);
 
  private:
-  /// Returns by how much a request to the store is slower than its usual variation explains.
+  /// Returns by how much a request to the store exceeds its base time and usual variation.
   Duration get_store_queue_time(const ReceiverLoad& load) const;
   /// Returns whether no queue stands in front of the link, the memory, the application or the
   /// store.
   bool has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const;
+  /// Returns whether `load` rules out moves of `request.kind`.
+  bool is_too_busy(const MoveRequest& request, const ReceiverLoad& load) const;
 
   Instant sample_time_;
   /// The smoothed `ReceiverLoad::delivery_rate`.
   double delivery_rate_ = 0;
   /// The peak wait and the store's time without a queue. Each is a minimum that rises slowly.
-  Duration base_wait_ = kMaxReportedDelay;
-  Duration base_store_time_ = kMaxReportedDelay;
+  /// They start low, because the first samples may already include a queue.
+  Duration base_wait_ = kSlowWait;
+  Duration base_store_time_ = 100ms;
   Instant reservation_end_time_;
 };
 

@@ -13,6 +13,8 @@ constexpr Duration kMinSlowWait = 100ms;
 /// the median at its receiver, which varies less.
 constexpr int kOwnWaitFactor = 4;
 constexpr int kMedianWaitFactor = 2;
+/// A wait is falling once it has lost its recent maximum divided by this.
+constexpr int kFallingWaitDivisor = 4;
 /// A move discards what has arrived of the first message, and a busy link has only a part of its
 /// rate to spare. The size of that message therefore counts this many times more.
 constexpr std::uint64_t kRestartPenaltyFactor = 3;
@@ -107,8 +109,11 @@ Duration MovePolicy::get_own_wait(const PendingMessages& messages,
 
 Duration MovePolicy::get_median_wait(Instant now, const ReceiverState& source) const {
   const Duration wait = source.delays.lasting_wait;
+  // A host that pauses needs several times a pause to work off the messages that it has delayed.
+  const Duration pause = source.delays.recurring_pause;
+  const Duration min_wait = std::max(pause, FailoverPolicy::get_suspicion_time(pause));
   return source.report_time >= now - kLastingWaitPeriod &&
-                 wait >= std::max(min_slow_wait_, source.delays.recurring_pause)
+                 wait >= std::max(min_slow_wait_, min_wait)
              ? wait
              : Duration();
 }
@@ -117,6 +122,26 @@ bool MovePolicy::is_receiver_slow(Instant now, const PendingMessages& messages,
                                   const ReceiverState& source) const {
   return messages.is_active &&
          std::max(get_own_wait(messages, source), get_median_wait(now, source)) != Duration();
+}
+
+void MovePolicy::record_wait(Instant now, const PendingMessages& messages,
+                             const ReceiverState& source) {
+  const Duration wait = std::max(messages.wait, source.delays.lasting_wait);
+  if (wait >= peak_wait_ || peak_time_ < now - kMinPeakHoldTime) {
+    peak_wait_ = wait;
+    peak_time_ = now;
+  }
+}
+
+bool MovePolicy::is_wait_falling(Instant now, const PendingMessages& messages,
+                                 const ReceiverState& source) const {
+  return peak_time_ >= now - kMinPeakHoldTime &&
+         std::max(messages.wait, source.delays.lasting_wait) < peak_wait_ - peak_wait_ / kFallingWaitDivisor;
+}
+
+bool MovePolicy::has_recovered(Instant now, const PendingMessages& messages,
+                               const ReceiverState& source) const {
+  return source.report_time >= now - kLastingWaitPeriod && !is_receiver_slow(now, messages, source);
 }
 
 bool MovePolicy::may_move_messages(Instant now, const PendingMessages& messages,
@@ -131,6 +156,7 @@ std::optional<MoveRequest> MovePolicy::plan_move(Instant now, const PendingMessa
                                                  const ReceiverState& source,
                                                  const ReceiverState& target) const {
   if (!is_receiver_slow(now, messages, source) ||
+      (is_wait_falling(now, messages, source) && !must_leave(messages, source)) ||
       !may_move_messages(now, messages, source, target) ||
       (now < move_time_ && messages.wait < kMinWaitForPostponedMove)) {
     return std::nullopt;

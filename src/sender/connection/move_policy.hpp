@@ -63,6 +63,11 @@ class MovePolicy {
   /// Returns false if `plan_move` would return nothing for any target.
   bool is_receiver_slow(Instant now, const PendingMessages& messages,
                         const ReceiverState& source) const;
+  /// Call it at regular intervals while `is_receiver_slow`.
+  void record_wait(Instant now, const PendingMessages& messages, const ReceiverState& source);
+  /// Returns whether a recent report of `source` shows that the reason for a move has ended.
+  bool has_recovered(Instant now, const PendingMessages& messages,
+                     const ReceiverState& source) const;
   /// Returns what to ask of `target`, or nothing if a move from the slow `source` cannot gain.
   std::optional<MoveRequest> plan_move(Instant now, const PendingMessages& messages,
                                        const ReceiverState& source,
@@ -132,6 +137,9 @@ class MovePolicy {
   /// They return 0 instead of a wait that is too short to cause a move.
   Duration get_own_wait(const PendingMessages& messages, const ReceiverState& source) const;
   Duration get_median_wait(Instant now, const ReceiverState& source) const;
+  /// Returns whether the wait has fallen so far below `peak_wait_` that it will soon have ended.
+  bool is_wait_falling(Instant now, const PendingMessages& messages,
+                       const ReceiverState& source) const;
   bool has_taken_over(const PendingMessages& messages) const {
     return messages.first_sequence < takeover_.end_sequence;
   }
@@ -146,6 +154,9 @@ class MovePolicy {
   std::array<LoadSample, 2> load_samples_;
   /// Bytes per second.
   std::uint64_t rate_ = 0;
+  /// The recent maximum of the waits in `record_wait`, and its time.
+  Duration peak_wait_{};
+  Instant peak_time_ = Instant::min();
   Takeover takeover_;
   /// See `postpone_moves`.
   Instant move_time_ = Instant::min();

@@ -70,6 +70,7 @@ bool SenderConnection::check_wait(Instant now) {
   if (!is_transmitting() || !is_receiver_slow(now)) {
     return false;
   }
+  move_policy_.record_wait(now, get_pending_messages(now), get_current_endpoint().get_state(now));
   // All lanes would otherwise move to the few members that the sender has a session to.
   if (move_probe_.attachment || now < drain_retry_time_ ||
       (move_policy_.is_placement_pending() && count_return_targets() != 0 &&
@@ -145,6 +146,9 @@ Instant SenderConnection::check_move(Instant now) {
   if (move_probe_.attachment->error) {
     move_probe_.attachment.reset();
     target.postpone_moves(now + kMaxMoveRetryDelay);
+  } else if (move_policy_.has_recovered(now, get_pending_messages(now),
+                                        get_current_endpoint().get_state(now))) {
+    stop_move_probe(now, move_probe_);
   } else if (move_probe_.attachment->reply) {
     if (const std::optional<Instant> retry_time = finish_move_probe(now, move_probe_)) {
       target.postpone_moves(*retry_time);
