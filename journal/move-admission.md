@@ -31,9 +31,27 @@ A degraded link costs about 190 ms more than before. The likely cause is that th
 5. **Expecting that a drain flags nothing.** A shared store's drain record does not count for a durable outbox: a copy of the outbox may have attached since, and a restore may have removed every trace of that.
    Waiting for the messages under way saves their second transfer, but the lane's backlog is still flagged.
 
+## Fewer moves without a fault
+
+`overload/busy-members.toml` has no fault. The counts are sums of five seeds of 240 s each, and the moves include about 38 placements at each start.
+
+| Rules | Lanes that left a member | All moves |
+| --- | --- | --- |
+| Before | 96 | 363 |
+| A request ends when the source has recovered | 66 | 302 |
+| That, and a falling wait causes no move | 93 | 356 |
+| The first, and the median must be four times the recurring pause | 22 | 224 |
+| All three | 21 | 223 |
+
+The rule for a falling wait gains nothing there. It stays because `overload/member-cpu.toml` had 46 moves with it and 66 without, and the 12 s after a pause of the database had 23 against 53 in three seeds.
+
+At the limit of the database, four seeds of `GroupOverloadTest`'s scenario had 29 to 96 moves while a queue meant twice the store's lowest time, 27 to 71 at 1.5 times, and 19 to 33 at the lowest time itself, each plus 10 ms.
+On real sockets, a database that was saturated from the start showed no queue at all, because both base times began at their first samples. They now begin low.
+
 ## What remains
 
 - Those flags: 3 to 8% of the messages in runs at full size with the first version.
 - A member whose other workers run loses a hung worker's lanes 4 s after the drain's start, not 0.15 s.
-- A batch of 6 s that stops all outcomes of its member counts as a hang after 1 s, so takeovers can still terminate it.
+- A batch that stops all outcomes of its member counts as a hang after 1 s. The takeovers then [wait for it](bugs/slow-batch-never-finishes.md).
+- Members whose hosts pause still lose about one lane a minute, to waits of 1 to 2 s.
 - A member that stays slow still gets a few lanes back as a test, at the pace of rebalancing.

@@ -555,5 +555,8 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Moves between members sustained an overload](moves-sustain-overload.md) | `GroupOverloadTest`, `MemberChoiceTest` |
 | [One gateway's slow uplink moved other gateways' lanes](slow-gateway-moves-others.md) | `DelayReporterTest.ConnectionsOfOneSenderCountOnce` |
 | [A drained member got lanes again](drained-member-gets-lanes.md) | `MemberChoiceTest.SlowMemberThatMakesProgressIsDrainedWithoutARepeat` |
+| [A lane never returned to its listed member](return-refused-for-ever.md) | `MovePolicyTest.ReturnIsRefusedForLongOnlyByAPrimaryThatIsMuchSlower` |
+| [A batch of 6 s was terminated again and again](slow-batch-never-finishes.md) | `PostgresTermination` |
+| [Lanes moved without a fault](moves-without-a-fault.md) | `MoveAdmissionTest`, `MovePolicyTest` |
 | [Lanes stayed at a hung member](lanes-stay-at-hung-member.md) | `MemberChoiceTest` |
 | [One message hung workers at four members](hung-message-spreads.md) | `MovePolicyTest.MessagesOfATakeoverStayAtItsTwoReceivers` |
