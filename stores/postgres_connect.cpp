@@ -2,11 +2,13 @@
 
 #include <netdb.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <map>
 #include <optional>
 #include <ranges>
+#include <utility>
 #include <vector>
 
 #include "base/standard_descriptors.hpp"
@@ -19,6 +21,8 @@ using Clock = std::chrono::steady_clock;
 
 /// The next host is tried after this time, and a host that has refused is tried again.
 constexpr std::chrono::milliseconds kAttemptInterval{200};
+/// The default of the server's `authentication_timeout`.
+constexpr std::chrono::seconds kMaxLoginTime{60};
 
 /// Includes the options from a service file and from the environment. libpq reports a malformed
 /// string when it connects.
@@ -135,7 +139,9 @@ ConnectionHandle start_connection(const std::string& connection_string, const Ho
   return {PQconnectStartParams(keywords.data(), values.data(), 1), PQfinish};
 }
 
-struct Attempt {
+}  // namespace
+
+struct Connector::Attempt {
   std::size_t host_index = 0;
   Host host;
   Clock::time_point start_time;
@@ -144,7 +150,14 @@ struct Attempt {
   PostgresPollingStatusType status = PGRES_POLLING_WRITING;
   /// The cause of the latest failure.
   std::optional<Error> error;
+  /// Whether an earlier call has started it. It is then not repeated, and no call waits for it
+  /// alone.
+  bool is_late = false;
 };
+
+namespace {
+
+using Attempt = Connector::Attempt;
 
 /// Starts `attempts[index]`, and appends one for each further address of its host.
 void start_attempt(const std::string& connection_string, std::size_t preferred_address_hash,
@@ -200,7 +213,8 @@ Result<PostgresPollingStatusType> advance_connection(PGconn* handle) {
 /// While another host is silent, the failed one may be promoted. The next one need not wait.
 void schedule_retry(Attempt& failed, std::span<Attempt> attempts) {
   // A name that did not resolve is not tried again, since that would block the other attempts.
-  failed.start_time = failed.handle ? Clock::now() + kAttemptInterval : Clock::time_point::max();
+  failed.start_time =
+      failed.handle && !failed.is_late ? Clock::now() + kAttemptInterval : Clock::time_point::max();
   failed.handle.reset();
   failed.status = PGRES_POLLING_WRITING;
   const auto next = std::ranges::find_if(
@@ -241,13 +255,48 @@ void poll_attempts(std::span<Attempt> attempts, Clock::time_point deadline) {
 
 }  // namespace
 
+Connector::Connector(std::string connection_string)
+    : connection_string_(std::move(connection_string)),
+      process_id_(::getpid()),
+      late_attempts_(std::make_unique<std::vector<Attempt>>()) {}
+
+Connector::~Connector() {
+  if (::getpid() != process_id_) {
+    std::ignore = late_attempts_.release();
+  }
+}
+
+std::vector<Attempt> Connector::take_late_attempts() {
+  if (::getpid() != process_id_) {
+    return {};
+  }
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(*late_attempts_, [](const Attempt& attempt) {
+    return Clock::now() > attempt.start_time + kMaxLoginTime;
+  });
+  return std::exchange(*late_attempts_, {});
+}
+
+void Connector::keep_late_attempts(std::vector<Attempt> attempts) {
+  if (::getpid() != process_id_) {
+    return;
+  }
+  const std::scoped_lock lock(mutex_);
+  for (Attempt& attempt : attempts) {
+    if (attempt.handle && attempt.status == PGRES_POLLING_READING) {
+      attempt.is_late = true;
+      late_attempts_->push_back(std::move(attempt));
+    }
+  }
+}
+
 Result<ConnectionHandle> Connector::open_connection() {
   const StandardDescriptorGuard guard;
   std::map<std::string, std::string> options = parse_options(connection_string_);
   const std::vector<Host> hosts = list_hosts(options);
   const Clock::time_point start = Clock::now();
   const std::size_t first_index = last_host_index_;
-  std::vector<Attempt> attempts;
+  std::vector<Attempt> attempts = take_late_attempts();
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     const std::size_t host_index = (first_index + index) % hosts.size();
     attempts.push_back({host_index, hosts[host_index], start + index * kAttemptInterval});
@@ -255,8 +304,9 @@ Result<ConnectionHandle> Connector::open_connection() {
   const Duration connect_timeout = get_connect_timeout(options);
   Clock::time_point deadline = start + connect_timeout;
   Error error = make_postgres_error("no connection within connect_timeout");
-  while (Clock::now() < deadline &&
-         std::ranges::any_of(attempts, [](const Attempt& attempt) { return !attempt.error; })) {
+  while (Clock::now() < deadline && std::ranges::any_of(attempts, [](const Attempt& attempt) {
+           return !attempt.error && !attempt.is_late;
+         })) {
     for (std::size_t index = 0; index < attempts.size(); ++index) {
       if (!attempts[index].handle && Clock::now() >= attempts[index].start_time) {
         const bool is_retry = attempts[index].error.has_value();
@@ -273,11 +323,12 @@ Result<ConnectionHandle> Connector::open_connection() {
         return std::move(attempt.handle);
       }
       if (attempt.status == PGRES_POLLING_FAILED) {
-        error = *attempt.error;
+        error = attempt.is_late ? error : *attempt.error;
         schedule_retry(attempt, attempts);
       }
     }
   }
+  keep_late_attempts(std::move(attempts));
   return error;
 }
 

@@ -99,6 +99,8 @@ Error ServerConnection::record_error(const ErrorReport& report) {
   has_disk_failed_ = has_disk_failed_ || is_disk_error(report);
   constexpr std::string_view kLockNotAvailable = "55P03";
   has_lock_timeout_ = report.state == kLockNotAvailable;
+  constexpr std::string_view kUniqueViolation = "23505";
+  has_duplicate_key_ = report.state == kUniqueViolation;
   error_state_ = report.state;
   has_ambiguous_error_ = is_ambiguous_error(report);
   sequence_check_ = make_sequence_check(report);

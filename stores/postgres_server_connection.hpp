@@ -35,6 +35,7 @@ class ServerConnection : public sql::Connection {
   bool has_ambiguous_error() const final { return has_ambiguous_error_; }
   bool take_disk_failure() final { return std::exchange(has_disk_failed_, false); }
   bool take_lock_timeout() final { return std::exchange(has_lock_timeout_, false); }
+  bool take_duplicate_key() final { return std::exchange(has_duplicate_key_, false); }
   bool has_serialization_failure() const final { return error_state_ == "40001"; }
   Status check_deferred_constraints() final;
   sql::SequenceFault find_sequence_fault(const MessageId& id) final;
@@ -60,6 +61,7 @@ class ServerConnection : public sql::Connection {
  private:
   bool has_disk_failed_ = false;
   bool has_lock_timeout_ = false;
+  bool has_duplicate_key_ = false;
   bool is_guard_required_ = false;
   std::optional<sql::Statement> transaction_settings_;
   std::optional<ErrorReport> statement_error_;

@@ -11,11 +11,21 @@ namespace pullwire::sql {
 namespace {
 
 constexpr std::chrono::seconds kIdleConnectionTimeout{10};
-/// A pooled connection checks again after this long that it leads to the complete store.
+/// The pool checks again after this long that it leads to the complete store.
 constexpr std::chrono::seconds kVerificationInterval{1};
 constexpr std::chrono::seconds kGrowthRetryInterval{1};
 /// Exceeds the time between two attempts of a worker to connect.
 constexpr std::chrono::seconds kWorkerPriorityTime{2};
+
+Status start_thread(std::jthread& thread, auto function) {
+  const ScopedSignalMask scope(make_full_signal_set());
+  try {
+    thread = std::jthread(std::move(function));
+  } catch (const std::system_error& error) {
+    return Error{ErrorCode::limit_exceeded, std::string("cannot start a thread: ") + error.what()};
+  }
+  return {};
+}
 
 }  // namespace
 
@@ -36,12 +46,12 @@ Status ConnectionPool::add_connection(std::unique_ptr<Connection> connection) {
   return {};
 }
 
-bool ConnectionPool::would_take_spare(TransactionKind kind, std::size_t connection_count) const {
+bool ConnectionPool::would_take_spare(TransactionKind kind) const {
   const std::size_t writer_count =
       user_counts_.at(static_cast<std::size_t>(TransactionKind::write)) +
       user_counts_.at(static_cast<std::size_t>(TransactionKind::takeover));
   return kind != TransactionKind::read && database_.has_connection_limit() && writer_count != 0 &&
-         connection_count < writer_count + 2;
+         open_count_ < writer_count + 2;
 }
 
 Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind kind,
@@ -56,7 +66,7 @@ Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind ki
     const Clock::time_point open_time =
         open_count_ == 0 ? now : std::max(growth_time_, worker_priority_end_time_);
     const bool is_within_limit = user_count < database_.max_connections_per_kind;
-    if (is_within_limit && !idle_connections_.empty() && !would_take_spare(kind, open_count_)) {
+    if (is_within_limit && !idle_connections_.empty() && !would_take_spare(kind)) {
       ++user_count;
       {
         Lease lease(*this, kind, std::move(idle_connections_.back()));
@@ -68,10 +78,10 @@ Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind ki
         lease.mark_failed();
       }
       lock.lock();
-    } else if (is_within_limit && now >= open_time &&
-               (idle_connections_.empty() ||
-                would_take_spare(kind, open_count_ + opening_count_))) {
-      if (const Status status = grow_pool(kind, lock); !status) {
+    } else if (open_error_time_ > start_time) {
+      return open_error_;
+    } else if (is_within_limit && now >= open_time && !is_opening_) {
+      if (const Status status = start_growth(lock); !status) {
         return status.error();
       }
     } else if (now >= deadline && failure_time_ > start_time) {
@@ -85,29 +95,37 @@ Result<ConnectionPool::Lease> ConnectionPool::take_connection(TransactionKind ki
   }
 }
 
-Status ConnectionPool::grow_pool(TransactionKind kind, std::unique_lock<std::mutex>& lock) {
-  std::size_t& user_count = user_counts_.at(static_cast<std::size_t>(kind));
-  ++user_count;
-  ++opening_count_;
-  lock.unlock();
+Status ConnectionPool::start_growth(std::unique_lock<std::mutex>& lock) {
+  if (!database_.has_connection_limit()) {
+    is_opening_ = true;
+    lock.unlock();
+    grow_pool();
+    lock.lock();
+    return {};
+  }
+  // The previous thread no longer needs `mutex_`, so the assignment can join it.
+  Status status = start_thread(opener_, [this] { grow_pool(); });
+  is_opening_ = static_cast<bool>(status);
+  return status;
+}
+
+void ConnectionPool::grow_pool() {
   auto connection = database_.open_connection(ConnectionPurpose::receipts);
   const bool is_refused = !connection && database_.has_connection_limit();
   auto verified = connection ? adopt_connection(std::move(*connection)) : connection.error();
-  lock.lock();
-  --user_count;
-  --opening_count_;
+  const std::scoped_lock lock(mutex_);
+  is_opening_ = false;
   changed_.notify_all();
   if (verified) {
     growth_time_ = {};
     ++open_count_;
     idle_connections_.push_back(std::move(*verified));
-    return {};
+  } else if (is_refused && open_count_ != 0) {
+    growth_time_ = Clock::now() + kGrowthRetryInterval;
+  } else {
+    open_error_ = verified.error();
+    open_error_time_ = Clock::now();
   }
-  if (!is_refused || open_count_ == 0) {
-    return verified.error();
-  }
-  growth_time_ = Clock::now() + kGrowthRetryInterval;
-  return {};
 }
 
 void ConnectionPool::end_lease(Lease& lease) {
@@ -191,14 +209,25 @@ Status ConnectionPool::terminate_abandoned_commits(Connection& connection) const
   return rows ? Status() : rows.error();
 }
 
-bool ConnectionPool::check_idle_connection(VerifiedConnection& verified) const {
-  // The verification also finds a connection that a proxy has dropped without notice.
-  return !verified.connection->is_closed_by_server() &&
-         (Clock::now() <= verified.verification_time + kVerificationInterval ||
-          verify_connection(verified));
+bool ConnectionPool::check_idle_connection(VerifiedConnection& verified) {
+  if (verified.connection->is_closed_by_server()) {
+    return false;
+  }
+  const Clock::time_point threshold = Clock::now() - kVerificationInterval;
+  if (verified.verification_time >= threshold) {
+    return true;
+  }
+  std::unique_lock lock(mutex_);
+  const bool is_store_verified =
+      database_.has_connection_limit() && verification_time_ >= threshold;
+  verified.has_legacy_tables = has_legacy_tables_;
+  lock.unlock();
+  // Either one also finds a connection that a proxy has dropped without notice.
+  return static_cast<bool>(is_store_verified ? verify_session(verified)
+                                             : verify_connection(verified));
 }
 
-Status ConnectionPool::verify_connection(VerifiedConnection& verified) const {
+Status ConnectionPool::verify_connection(VerifiedConnection& verified) {
   const Dialect& dialect = database_.dialect;
   std::vector<Statement> statements{{dialect.verify_schema}};
   if (dialect.verify_location != nullptr) {
@@ -218,26 +247,29 @@ Status ConnectionPool::verify_connection(VerifiedConnection& verified) const {
                                                 to_string(store->id) + ", not " +
                                                 to_string(store_id_)};
   }
+  verified.has_legacy_tables = store->has_legacy_tables;
+  std::unique_lock lock(mutex_);
+  has_legacy_tables_ = store->has_legacy_tables;
+  verification_time_ = Clock::now();
+  lock.unlock();
+  return verify_session(verified);
+}
+
+Status ConnectionPool::verify_session(VerifiedConnection& verified) const {
   // A reload of the server's configuration may change it.
-  const Result<IsolationLevel> level = read_isolation_level(dialect, *verified.connection);
+  const Result<IsolationLevel> level =
+      read_isolation_level(database_.dialect, *verified.connection);
   if (!level) {
     return level.error();
   }
   verified.isolation_level = *level;
-  verified.has_legacy_tables = store->has_legacy_tables;
   verified.verification_time = Clock::now();
   return {};
 }
 
 Status ConnectionPool::start_stale_connection_closer() {
-  const ScopedSignalMask scope(make_full_signal_set());
-  try {
-    stale_connection_closer_ =
-        std::jthread([this](const std::stop_token& token) { close_stale_connections(token); });
-  } catch (const std::system_error& error) {
-    return Error{ErrorCode::limit_exceeded, std::string("cannot start a thread: ") + error.what()};
-  }
-  return {};
+  return start_thread(stale_connection_closer_,
+                      [this](const std::stop_token& token) { close_stale_connections(token); });
 }
 
 void ConnectionPool::close_stale_connections(const std::stop_token& stop_token) {

@@ -74,18 +74,22 @@ class ConnectionPool {
   using Clock = std::chrono::steady_clock;
 
   /// Whether a caller of `kind` would take the last connection that no write or takeover has.
-  /// `connection_count` is the size of the pool. Requires `mutex_`.
-  bool would_take_spare(TransactionKind kind, std::size_t connection_count) const;
-  /// Opens a connection, with `lock` released, and adds it to the idle ones. A refusal is no error
-  /// if the pool has another connection.
-  Status grow_pool(TransactionKind kind, std::unique_lock<std::mutex>& lock);
+  /// Requires `mutex_`.
+  bool would_take_spare(TransactionKind kind) const;
+  /// Runs `grow_pool` in `opener_`. For a file, which needs no login, it calls it without `lock`.
+  Status start_growth(std::unique_lock<std::mutex>& lock);
+  /// Opens a connection, and adds it to the idle ones. A refusal is no error if the pool has
+  /// another connection.
+  void grow_pool();
   Result<VerifiedConnection> adopt_connection(std::unique_ptr<Connection> connection);
   /// A commit that waits for a replica notices neither `statement_timeout` nor its closed socket.
   /// Without this, each timeout would add a session at the server.
   Status terminate_abandoned_commits(Connection& connection) const;
-  Status verify_connection(VerifiedConnection& verified) const;
+  /// Checks the store, and then calls `verify_session`.
+  Status verify_connection(VerifiedConnection& verified);
+  Status verify_session(VerifiedConnection& verified) const;
   /// Returns whether an idle connection can still be used.
-  bool check_idle_connection(VerifiedConnection& verified) const;
+  bool check_idle_connection(VerifiedConnection& verified);
   void end_lease(Lease& lease);
   /// Closes the oldest idle connections until the pool has at most `max_count` connections or no
   /// idle one. Returns whether it has closed any.
@@ -103,15 +107,25 @@ class ConnectionPool {
   std::vector<VerifiedConnection> idle_connections_;
   /// The idle and the leased connections.
   std::size_t open_count_ = 0;
-  std::size_t opening_count_ = 0;
+  bool is_opening_ = false;
+  /// The latest error of `grow_pool`, which fails the callers that were waiting at its time.
+  Error open_error_;
+  Clock::time_point open_error_time_;
+  /// When any connection last checked the store, and what it found. That check costs a server more
+  /// than a batch of messages, and a slow server makes the pool use all its connections.
+  Clock::time_point verification_time_;
+  bool has_legacy_tables_ = false;
   /// When a connection last failed.
   Clock::time_point failure_time_;
-  /// By TransactionKind, the callers that have a lease or are opening a connection for one.
+  /// By TransactionKind, the callers that have a lease.
   std::array<std::size_t, 3> user_counts_{};
   /// After a refusal, the pool opens no connection before this time unless it has none.
   Clock::time_point growth_time_;
   /// After a refusal of a worker, the pool keeps only one connection until this time.
   Clock::time_point worker_priority_end_time_;
+  /// A saturated server takes ten times as long for a login as for a transaction. So the pool opens
+  /// one connection at a time, in this thread, while its callers take any that becomes idle.
+  std::jthread opener_;
   std::jthread stale_connection_closer_;
 };
 

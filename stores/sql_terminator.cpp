@@ -10,6 +10,9 @@ namespace pullwire::sql {
 namespace {
 
 constexpr Duration kRequestLifetime = 5 * kMaxWaitInterval;
+/// On a saturated server every statement waits, and so causes requests. After each, the thread
+/// pauses this many times as long as it took, and at most kRequestLifetime.
+constexpr int kPauseFactor = 4;
 constexpr std::size_t kMaxErrorCount = 64;
 
 }  // namespace
@@ -54,7 +57,10 @@ std::optional<Terminator::Request> Terminator::take_request() {
 }
 
 void Terminator::run_thread(const std::stop_token& stop_token) {
-  while (true) {
+  for (Clock::time_point resume_time;;) {
+    if (std::unique_lock lock(mutex_); resume_time > Clock::now()) {
+      changed_.wait_until(lock, stop_token, resume_time, [] { return false; });
+    }
     if (std::unique_lock lock(mutex_); !changed_.wait(lock, stop_token, [this] {
           return !requests_.empty();
         }) || stop_token.stop_requested()) {
@@ -71,7 +77,11 @@ void Terminator::run_thread(const std::stop_token& stop_token) {
     }
     const std::int64_t marker = request->marker;
     const bool has_timed_out = request->wait_time >= database_.takeover_timeout;
-    if (const Status status = run_request(*lease, std::move(*request)); !status && has_timed_out) {
+    const Clock::time_point start_time = Clock::now();
+    const Status status = run_request(*lease, std::move(*request));
+    const Clock::time_point now = Clock::now();
+    resume_time = now + std::min<Duration>(kPauseFactor * (now - start_time), kRequestLifetime);
+    if (!status && has_timed_out) {
       const std::scoped_lock lock(mutex_);
       errors_.emplace_back(marker, status.error());
       if (errors_.size() > kMaxErrorCount) {

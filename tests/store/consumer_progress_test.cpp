@@ -220,9 +220,15 @@ TEST_F(ConsumerProgress, AWorkerThatCannotConnectRaisesStorageFailed) {
   ASSERT_TRUE(backend_.execute_sql(
       "CREATE ROLE aggregator LOGIN; GRANT ALL ON SCHEMA public TO aggregator"));
   backend_.store_options.connection_string += " user=aggregator";
-  open_consumer();
-  wait_for_event(sender_, EventKind::connected);
+  const auto process_id = std::make_shared<std::atomic<int>>();
+  open_consumer({.apply = [process_id](sql::Transaction& transaction, Messages /*messages*/) {
+    *process_id = PQbackendPID(static_cast<PGconn*>(*transaction.get_native_handle()));
+    return Status();
+  }});
+  send_message(connection_, 0);
+  expect_delivered(sender_, 1);
   ASSERT_TRUE(backend_.execute_sql("ALTER ROLE aggregator NOLOGIN"));
+  query_value(fmt::format("SELECT pg_terminate_backend({}, 60000)", process_id->load()).c_str());
   send_message(connection_, 1);
   wait_until([&] { return log_.contains("storage_failed"); });
   ASSERT_TRUE(backend_.execute_sql("ALTER ROLE aggregator LOGIN"));

@@ -25,6 +25,8 @@ class PostgresServer {
   std::filesystem::path get_directory() const { return directory_.get_path(); }
   /// Returns when the server accepts connections. With `listen_address`, it also listens on TCP.
   void start_server(const std::string& listen_address = "");
+  /// Signals only the process that accepts logins.
+  void send_signal(int signal_number) const { server_->send_signal(signal_number); }
   /// Ends the server without a checkpoint.
   void crash_server();
   /// Ends it with a checkpoint.
