@@ -103,6 +103,28 @@ bool CapacityMeter::is_link_busy() const {
   return virtual_queue_bytes_ > kMinTrainBytes * 0.4;
 }
 
+void PauseMeter::add_observation(const LinkObservation& observation, Duration min_gap) {
+  if (observation.last_arrival_time <= last_arrival_time_) {
+    return;
+  }
+  // A gap within the observation counts only as far as no other shard has reported arrivals.
+  const Duration gap = std::max(
+      observation.first_arrival_time - last_arrival_time_,
+      std::min(observation.max_arrival_gap, observation.last_arrival_time - last_arrival_time_));
+  last_arrival_time_ = observation.last_arrival_time;
+  if (gap > min_gap) {
+    gap_ = gap;
+    gap_end_time_ = last_arrival_time_;
+  }
+}
+
+Duration PauseMeter::take_pause(Duration delay_increase, Duration round_trip_time) {
+  // The queue has partly drained before its lower edge is measured.
+  const bool is_pause =
+      delay_increase > gap_ / 4 && last_arrival_time_ < gap_end_time_ + round_trip_time;
+  return is_pause ? std::exchange(gap_, {}) : Duration();
+}
+
 void LossMeter::add_loss(const void* sender, double bytes) {
   excess_bytes_ += bytes;
   if (Entry* entry = find_or_add_entry(entries_, {sender, 0})) {

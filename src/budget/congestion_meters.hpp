@@ -64,6 +64,21 @@ class CapacityMeter {
   double virtual_queue_bytes_ = 0;
 };
 
+/// A pause of the link or of its host is a gap between arrivals that raises the queueing delay.
+/// A gap that a lack of demand or of grants causes does not raise it.
+class PauseMeter {
+ public:
+  void add_observation(const LinkObservation& observation, Duration min_gap);
+  /// Returns the latest gap, once, if the delay rises within a round trip after it; otherwise 0.
+  Duration take_pause(Duration delay_increase, Duration round_trip_time);
+
+ private:
+  /// The latest of all shards.
+  Instant last_arrival_time_;
+  Duration gap_{};
+  Instant gap_end_time_;
+};
+
 /// A cumulative sum of the lost bytes beyond a tolerance.
 class LossMeter {
  public:

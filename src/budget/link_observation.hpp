@@ -1,6 +1,7 @@
 // What shards and sessions measure of the ingress link.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.hpp"
@@ -9,6 +10,14 @@ namespace pullwire {
 
 /// What a shard measured since its previous exchange with the budget.
 struct LinkObservation {
+  void record_arrival(Instant arrival_time) {
+    if (first_arrival_time != kNever) {
+      max_arrival_gap = std::max(max_arrival_gap, arrival_time - last_arrival_time);
+    }
+    first_arrival_time = std::min(first_arrival_time, arrival_time);
+    last_arrival_time = std::max(last_arrival_time, arrival_time);
+  }
+
   /// Wire bytes of the packets that spend credit, and of those that do not.
   std::uint64_t data_bytes = 0;
   std::uint64_t control_bytes = 0;
@@ -17,6 +26,8 @@ struct LinkObservation {
   /// When the first and the last of those packets reached the host.
   Instant first_arrival_time = kNever;
   Instant last_arrival_time = Instant::min();
+  /// The longest time between two of them. A pause of the whole host falls within an observation.
+  Duration max_arrival_gap{};
   /// Datagrams of any kind.
   std::uint64_t read_packet_count = 0;
   std::uint64_t sent_packet_count = 0;

@@ -6,6 +6,8 @@
 #include <deque>
 #include <functional>
 #include <numeric>
+#include <tuple>
+#include <utility>
 
 #include "budget/control_allowance.hpp"
 
@@ -32,6 +34,8 @@ struct FluidReceiver {
   Instant grant_wait_time = Instant::min();
   double queue_bytes = 0;
   double delivered_bytes = 0;
+  /// The drops during a pause, which show only with the next packets.
+  double unreported_drop_bytes = 0;
 };
 
 /// A drop-tail link in steps of kStep.
@@ -58,11 +62,13 @@ class LinkControllerTest : public testing::Test {
       for (const FluidReceiver& receiver : receivers_) {
         bytes += receiver.granted_bytes.front();
       }
-      const double served_bytes = std::min(queue_bytes_ + bytes, capacity_ * to_seconds(kStep));
+      const double served_bytes =
+          is_paused() ? 0 : std::min(queue_bytes_ + bytes, capacity_ * to_seconds(kStep));
       const double served_fraction = served_bytes / std::max(1.0, queue_bytes_ + bytes);
       queue_bytes_ += bytes - served_bytes;
       const double overflow_bytes = std::max(0.0, queue_bytes_ - buffer_bytes_);
       queue_bytes_ -= overflow_bytes;
+      update_queue_entries(bytes - overflow_bytes, served_bytes);
       offered_bytes += bytes;
       dropped_bytes += overflow_bytes;
       for (FluidReceiver& receiver : receivers_) {
@@ -90,20 +96,57 @@ class LinkControllerTest : public testing::Test {
   std::size_t affected_count_ = kSenderCount;
   /// Whether the queue is that of the receiver's socket.
   bool is_socket_queue_ = false;
+  /// The link serves nothing for `pause_time_` at the start of each `pause_period_`.
+  Duration pause_time_{};
+  Duration pause_period_ = 1s;
+  /// Whether the receiver pauses too, so that one observation spans the pause.
+  bool is_host_paused_ = false;
   std::deque<FluidReceiver> receivers_;
 
  private:
+  struct QueueEntry {
+    Instant time;
+    double bytes;
+  };
+
+  bool is_paused() const { return now_.time_since_epoch() % pause_period_ < pause_time_; }
+
+  void update_queue_entries(double added_bytes, double served_bytes) {
+    queue_entries_.push_back({now_, added_bytes});
+    queue_entries_.front().bytes -= served_bytes;
+    while (queue_entries_.size() > 1 && queue_entries_.front().bytes < 1) {
+      queue_entries_[1].bytes += queue_entries_.front().bytes;
+      queue_entries_.pop_front();
+    }
+  }
+
+  LinkObservation observe_arrivals(double bytes) const {
+    LinkObservation observation;
+    if (bytes < 1) {
+      return observation;
+    }
+    if (is_host_paused_ && now_.time_since_epoch() % pause_period_ == pause_time_) {
+      observation.record_arrival(now_ - pause_time_ - kStep);
+    }
+    for (int index = 4; index >= 0; --index) {
+      observation.record_arrival(now_ - index * kStep / 4);
+    }
+    return observation;
+  }
+
   void step_receiver(FluidReceiver& receiver, double served_bytes, double dropped_bytes,
                      double total_served_bytes) {
-    const Duration queue_delay = from_seconds(queue_bytes_ / capacity_);
-    LinkObservation observation{.first_arrival_time = now_ - kStep,
-                                .last_arrival_time = now_,
-                                .min_socket_wait = is_socket_queue_ ? queue_delay : 0s};
+    const Duration queue_delay = pause_time_ == 0s ? from_seconds(queue_bytes_ / capacity_)
+                                                   : now_ - queue_entries_.front().time;
+    LinkObservation observation = observe_arrivals(served_bytes);
+    observation.min_socket_wait = is_socket_queue_ ? queue_delay : 0s;
+    receiver.unreported_drop_bytes += dropped_bytes;
+    dropped_bytes = is_paused() ? 0 : std::exchange(receiver.unreported_drop_bytes, 0);
     // Other traffic in a socket is packets that spend no credit.
     observation.data_packet_count = static_cast<std::uint64_t>(served_bytes / kPacketSize);
     observation.read_packet_count = static_cast<std::uint64_t>(
         (is_socket_queue_ ? total_served_bytes : served_bytes) / kPacketSize);
-    for (std::size_t index = 0; index < kSenderCount; ++index) {
+    for (std::size_t index = 0; index < kSenderCount && !is_paused(); ++index) {
       const double loss = index < affected_count_ ? path_loss_ : 0;
       const auto arrived = static_cast<std::uint64_t>(served_bytes * (1 - loss) / kSenderCount);
       observation.data_bytes += arrived;
@@ -130,6 +173,7 @@ class LinkControllerTest : public testing::Test {
 
   std::array<char, kSenderCount> senders_{};
   double queue_bytes_ = 0;
+  std::deque<QueueEntry> queue_entries_;
   Instant now_{100s};
 };
 
@@ -210,6 +254,14 @@ TEST_F(LinkControllerTest, RouteChangeIsNotAQueue) {
   add_receiver(kTrueRate);
   run_for(1s);
   path_delay_ = 30ms;
+  run_for(500ms);
+  EXPECT_GT(run_for(2s).utilization, 0.95);
+}
+
+TEST_F(LinkControllerTest, GapsThatWithheldGrantsCauseAreNoPauses) {
+  add_receiver(kTrueRate);
+  run_for(1s);
+  path_delay_ = 4ms;
   run_for(500ms);
   EXPECT_GT(run_for(2s).utilization, 0.95);
 }
@@ -358,6 +410,36 @@ TEST_F(LinkControllerTest, OneDelaySpikeAndOneSocketOverflowLeaveAConfiguredRate
   run_for(60ms);
   EXPECT_EQ(receiver.controller.get_rate(), kCapacity);
 }
+
+class PausingLinkTest : public LinkControllerTest,
+                        public testing::WithParamInterface<std::tuple<Duration, bool>> {
+ protected:
+  /// The link pauses for a third of the time.
+  PausingLinkTest() {
+    std::tie(pause_time_, is_host_paused_) = GetParam();
+    pause_period_ = 3 * pause_time_;
+    buffer_bytes_ = kCapacity * 0.05;
+  }
+};
+
+TEST_P(PausingLinkTest, CarriesNineTenthsOfItsCapacityWithoutLoss) {
+  add_receiver(kTrueRate);
+  run_for(2s);
+  const Result result = run_for(5s);
+  EXPECT_GT(result.utilization, 0.9 * 2 / 3);
+  EXPECT_LT(result.loss, 0.001);
+}
+
+TEST_P(PausingLinkTest, IsFoundBelowAConfiguredRate) {
+  add_receiver({.link_rate = 8_gbit});
+  run_for(2s);
+  const Result result = run_for(5s);
+  EXPECT_GT(result.utilization, 0.88 * 2 / 3);
+  EXPECT_LT(result.loss, 0.001);
+}
+
+INSTANTIATE_TEST_SUITE_P(PauseTimes, PausingLinkTest,
+                         testing::Combine(testing::Values(7ms, 9ms, 12ms, 15ms), testing::Bool()));
 
 TEST(ControlAllowanceTest, AllSessionsTogetherTakeATwentiethOfTheLink) {
   for (const std::size_t session_count : {10, 2000}) {

@@ -53,8 +53,7 @@ bool SessionCredit::record_packet(const SenderPacket& packet, const Datagram& da
   LinkObservation& observation = context_.report.observation;
   (packet.truncated_spend ? observation.data_bytes : observation.control_bytes) += wire_size;
   observation.data_packet_count += packet.truncated_spend && !datagram.route.is_tcp ? 1 : 0;
-  observation.first_arrival_time = std::min(observation.first_arrival_time, datagram.arrival_time);
-  observation.last_arrival_time = std::max(observation.last_arrival_time, datagram.arrival_time);
+  observation.record_arrival(datagram.arrival_time);
   if (packet.truncated_spend && has_unscheduled_mark(datagram.bytes)) {
     if (!unscheduled_.get_ledger().record_arrival(path_index, *packet.truncated_spend, wire_size)) {
       return false;
