@@ -56,6 +56,7 @@ Each page records one decision: the problem, the options with their numbers, wha
 | [The round trip for the first grant](first-grant.md) | Current, and continued by [early-rate](early-rate.md) |
 | [Sending during the wait: early rates](early-rate.md) | Current |
 | [The link controller](link-controller.md) | Current |
+| [A link that pauses](link-pauses.md) | Current |
 | [The link estimate](link-estimate.md) | Superseded by [link-controller](link-controller.md) |
 | [Finding the ingress and its overflows](ingress-overflow.md) | Current |
 | [Unscheduled packets behind an ingress rule](ingress-rule.md) | Current |
