@@ -39,7 +39,8 @@ The load is 85 MB/s from 75 gateways at 20 ms, and the buffer holds 4 MiB. Each 
 
 A link that is too slow for the load (30%; 5 ms; 90) confirms 24,900 messages/s instead of 21,300, and drops up to 2.3% instead of 0.9%.
 
-@CMP@
+`incast`, `peak`, `peak-cuts` and `peak-restart` have the same p50, p99 and drops as before, on one seed each. Of the 300 random networks from seed 9,100,000, nine change.
+40 fail before and after, and the mean drops stay at 0.39%. The p99 of one rises from 788 to 1,140 ms, and that of another falls from 1,064 to 556.
 
 ## What remains
 
