@@ -206,6 +206,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Repeated waiting lists displaced the data on a narrow uplink](waiting-list-livelock.md) | `WaitingListTest.RepeatedListsDoNotDisplaceTheData` |
 | [`weight` did not divide memory among large messages](weight-ignored-for-large-messages.md) | `ShapingTest.WeightsDivideMemoryAmongLargeMessages` |
 | [A member that was behind its sockets stopped granting](socket-wait-starves-data.md) | `LinkControllerTest.SocketWaitThatOtherPacketsCauseDoesNotStarveData` |
+| [Pauses of a host kept lowering its link estimate](pauses-lower-link-estimate.md) | `PausingLinkTest` |
 | [The busiest senders fell further behind after an outage](busiest-senders-catch-up-last.md) | `OutageBacklogTest` |
 | [A timeout of `send` made earlier messages `unknown`](send-timeout-loses-proof.md) | `WithdrawnFingerprintTest` |
 | [`outbox_behind` covered an expired batch](withdrawn-batch-reported-settled.md) | `ResubmissionTest.SettledTagsDoNotCoverAnExpiredBatch` |
