@@ -250,21 +250,18 @@ TEST_F(LinkControllerTest, LateReceiversConvergeToEqualShares) {
   }
 }
 
-TEST_F(LinkControllerTest, RouteChangeIsNotAQueue) {
+class RouteChangeTest : public LinkControllerTest, public testing::WithParamInterface<Duration> {};
+
+// The grants that are withheld for the delay leave gaps, which must not count as pauses.
+TEST_P(RouteChangeTest, IsNotAQueue) {
   add_receiver(kTrueRate);
   run_for(1s);
-  path_delay_ = 30ms;
+  path_delay_ = GetParam();
   run_for(500ms);
   EXPECT_GT(run_for(2s).utilization, 0.95);
 }
 
-TEST_F(LinkControllerTest, GapsThatWithheldGrantsCauseAreNoPauses) {
-  add_receiver(kTrueRate);
-  run_for(1s);
-  path_delay_ = 4ms;
-  run_for(500ms);
-  EXPECT_GT(run_for(2s).utilization, 0.95);
-}
+INSTANTIATE_TEST_SUITE_P(AddedDelays, RouteChangeTest, testing::Values(4ms, 30ms));
 
 TEST_F(LinkControllerTest, KeepsAShareBesideAFlowThatHoldsAQueue) {
   add_receiver();
