@@ -196,8 +196,7 @@ TEST_F(LaneTest, OverloadOfTheMembersDoesNotWiden) {
   for (ObservedSender& sender : world_->get_senders()) {
     EXPECT_EQ(sender.get_host().get_core().get_group(0).get_lanes()->get_width(), 1U);
   }
-  // A member's link estimate needs about 6 s to recover from the slow link.
-  expect_all_delivered_once(10s);
+  expect_all_delivered_once(5s);
 }
 
 TEST_F(LaneTest, LanesOfADeadMemberMoveToTheStandbyAndReturn) {

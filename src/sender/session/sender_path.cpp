@@ -290,6 +290,11 @@ Instant SenderPath::get_probe_time(ProbeUrgency urgency, const SenderPath& reply
   if (urgency == ProbeUrgency::needed && timeout_count_ != 0) {
     return send_time_ + std::min(ack_delay + outage / 8, max_interval);
   }
+  // The acks of packets that were late in a queue have inflated the timeout of the later probes,
+  // which that queue may have dropped.
+  if (urgency == ProbeUrgency::needed && has_worked_ && !route_.is_tcp && has_unanswered_packet()) {
+    return std::max(send_time_, ack_time_) + max_interval;
+  }
   const Duration interval = urgency == ProbeUrgency::idle ? outage : outage / 8;
   return has_unanswered_packet() ? kNever : send_time_ + std::min(interval, keep_alive_interval);
 }
