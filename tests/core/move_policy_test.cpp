@@ -101,6 +101,27 @@ TEST_F(MoveAdmissionTest, QueueAtTheDatabaseStopsAllButRequiredMoves) {
   EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::required}));
 }
 
+TEST_F(MoveAdmissionTest, QueueAtTheDatabaseSpacesOutMoves) {
+  const MoveRequest placement{.kind = MoveKind::placement};
+  load_.store_time = 5ms;
+  run_for(5s);
+  load_.store_time = 55ms;
+  run_for(1s);
+  EXPECT_EQ(count_admitted(placement), 1);
+  run_for(1s);
+  EXPECT_FALSE(is_admitted(placement));
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::required, .max_wait = 5s}));
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::required}));
+  run_for(1100ms);
+  EXPECT_EQ(count_admitted(placement), 1);
+  // One fast request does not end the queue.
+  load_.store_time = 5ms;
+  run_for(200ms);
+  EXPECT_FALSE(is_admitted(placement));
+  run_for(3s);
+  EXPECT_GE(count_admitted(placement), 128);
+}
+
 TEST_F(MoveAdmissionTest, QueueThatStandsFromTheStartIsNoBaseWait) {
   admission_ = {};
   load_.store_time = 500ms;

@@ -17,6 +17,9 @@ constexpr Duration kMaxPlacementQueueTime = 1s;
 /// At a busy store, one batch can stop a member's outcomes for seconds. A required move must then
 /// accept this wait, as that from a draining member or from one that hangs does.
 constexpr Duration kMinWaitAtBusyStore = 4s;
+/// A move stops a worker at each end for about ten requests to the store. So two moves are this
+/// many times as far apart as a request waits in the store's queue.
+constexpr int kStoreWaitsPerMove = 50;
 /// The part of the link that a rebalancing move may fill.
 constexpr double kMaxLinkUtilization = 0.9;
 /// The application's capacity is not known, so rebalancing adds at most this part of the load.
@@ -33,6 +36,8 @@ void MoveAdmission::add_sample(Instant now, const ReceiverLoad& load) {
   if (load.delays.idle_time < elapsed || load.delays.peak_wait > base_wait_) {
     base_wait_ = std::min(base_wait_ + elapsed / kBaseWaitDivisor, load.delays.peak_wait);
   }
+  const double decay = 1 - to_seconds(elapsed) / to_seconds(kMinPeakHoldTime);
+  peak_store_time_ = std::max(from_seconds(to_seconds(peak_store_time_) * decay), load.store_time);
   if (load.store_time != Duration()) {
     base_store_time_ =
         std::min(base_store_time_ + elapsed / kBaseStoreTimeDivisor, load.store_time);
@@ -65,13 +70,24 @@ bool MoveAdmission::is_too_busy(const MoveRequest& request, const ReceiverLoad& 
          (is_rebalancing && !has_spare_capacity(request, load));
 }
 
+bool MoveAdmission::exceeds_store_share(Instant now, const MoveRequest& request,
+                                        const ReceiverLoad& load) const {
+  // A draining member, or one that hangs, accepts any wait.
+  if (request.kind == MoveKind::required && request.max_wait == kMaxReportedDelay) {
+    return false;
+  }
+  const Duration store_wait = peak_store_time_ - base_store_time_ - kMaxQueueTime;
+  return store_wait > Duration() &&
+         admission_time_ > now - kStoreWaitsPerMove * store_wait * load.shard_count;
+}
+
 std::optional<Duration> MoveAdmission::admit_move(Instant now, const MoveRequest& request,
                                                   const ReceiverLoad& load) {
   const Duration settling_time =
       std::min(kLastingWaitPeriod + 2 * load.delays.peak_wait, kMaxMoveRetryDelay);
   const bool is_rebalancing = request.kind == MoveKind::rebalancing;
   if (reservation_end_time_ >= now + settling_time || !request.accepts_waits(load.delays) ||
-      load.delays.idle_time > request.max_idle_time ||
+      load.delays.idle_time > request.max_idle_time || exceeds_store_share(now, request, load) ||
       load.peak_stall_time > request.max_stall_time || is_too_busy(request, load)) {
     return settling_time;
   }
@@ -86,6 +102,7 @@ std::optional<Duration> MoveAdmission::admit_move(Instant now, const MoveRequest
                 rate / std::max(kMaxLoadGrowth * delivery_rate_, 1.0))
           : rate / std::max({spare_rate, kMinLinkShare * load.link_rate, 1.0});
   const double share = std::max(load_share, 1.0 / kMaxMovesPerSettlingTime);
+  admission_time_ = now;
   reservation_end_time_ =
       std::max(reservation_end_time_, now) +
       from_seconds(to_seconds(settling_time) * std::min(share * load.shard_count, 2.0));

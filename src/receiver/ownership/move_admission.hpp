@@ -41,6 +41,8 @@ class MoveAdmission {
   bool has_spare_capacity(const MoveRequest& request, const ReceiverLoad& load) const;
   /// Returns whether `load` rules out moves of `request.kind`.
   bool is_too_busy(const MoveRequest& request, const ReceiverLoad& load) const;
+  /// Returns whether the previous move is too recent for a store that has a queue.
+  bool exceeds_store_share(Instant now, const MoveRequest& request, const ReceiverLoad& load) const;
 
   Instant sample_time_;
   /// The smoothed `ReceiverLoad::delivery_rate`.
@@ -49,7 +51,11 @@ class MoveAdmission {
   /// They start low, because the first samples may already include a queue.
   Duration base_wait_ = kSlowWait;
   Duration base_store_time_ = 100ms;
+  /// A decaying maximum, since a saturated store also answers some requests at once.
+  Duration peak_store_time_{};
   Instant reservation_end_time_;
+  /// When the latest move was admitted.
+  Instant admission_time_ = Instant::min();
 };
 
 }  // namespace pullwire
