@@ -286,6 +286,7 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 
 | Effect | First test |
 | --- | --- |
+| [A saturated database looked like an outage of single members](saturated-database-false-outages.md) | `PostgresPool.ALoginContinuesAfterItsTimeout` |
 | [After ANALYZE, each write of a small store read all old row versions](row-update-scans-old-versions.md) | `PostgresSnapshot.AClaimReadsFewPages` |
 | [A consumer reported `not_delivered` for a message that a plain receiver had taken](mixed-receivers-false-not-delivered.md) | `MixedReceiversTest` |
 | [A move of one connection repeated and slowed the batches of all others](recall-repeats-batch.md) | `PipelinedConsumerLog.ATakeoverOfAnotherConnectionRepeatsNoApply` |

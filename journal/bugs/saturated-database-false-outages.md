@@ -8,7 +8,7 @@
 
 | Cause | Fix | Test |
 | --- | --- | --- |
-| A check that found no idle connection waited for its own login. Every check of over 1.1 s in the traced run was such a one. | The pool opens one connection at a time in the background, and a caller takes the first that is idle. | `PostgresPool.ACallerDoesNotWaitForASlowLoginOnceAConnectionIsIdle` |
+| A check that found no idle connection waited for its own login. Those checks took 4 to 6 s. | The pool opens one connection at a time in the background, and a caller takes the first that is idle. | `PostgresPool.ACallerDoesNotWaitForASlowLoginOnceAConnectionIsIdle` |
 | Workers logged in with their first message. | They log in before the receiver opens. | `PostgresConsumerPool.WorkersConnectBeforeTheirFirstMessage` |
 | A login that timed out began again at the end of the server's queue. Some members committed nothing for over 20 s. | It continues beside the next attempt. Without that attempt, a connection that a proxy has lost would delay the recovery. | `PostgresPool.ALoginContinuesAfterItsTimeout` |
 | The first attaches of a new store insert the same row, and each loser closed all its connections. | A duplicate key is rolled back, and the connection stays. | `PostgresPool.ADuplicateKeyClosesNoConnection` |
@@ -31,7 +31,8 @@ A wrong guess was that the false outages cost the goodput. They caused the flags
 
 **Cost.** Opening a consumer takes one more login for each worker, one after another, and an idle consumer holds those connections. A takeover behind a slow server can find its blocker up to 250 ms later for each waiting request.
 
-**Remaining.** With every move refused, the group recovered 1 s after the overload. With the remaining moves, some messages still took over 1 s when the run ended 16 s after it.
+**Remaining.** With every move refused, the group built no backlog and recovered 1 s after the overload. In the last two runs, over 1% of the later messages waited for up to 18 s, until about the end of the load, and 394 had no outcome 5 s after it. That was not traced, and has no test.
+The 56 reconnects were all in the first second of the load, while the group was starting.
 
 ## Not changed
 
