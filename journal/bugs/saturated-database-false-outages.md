@@ -31,7 +31,7 @@ A wrong guess was that the false outages cost the goodput. They caused the flags
 
 **Cost.** Opening a consumer takes one more login for each worker, one after another, and an idle consumer holds those connections. A takeover behind a slow server can find its blocker up to 250 ms later for each waiting request.
 
-**Remaining.** With every move refused, the group built no backlog and recovered 1 s after the overload. In the last two runs, over 1% of the later messages waited for up to 18 s, until about the end of the load, and 394 had no outcome 5 s after it. That was not traced, and has no test.
+**Remaining.** With every move refused, the group built no backlog and recovered 1 s after the overload. In the last two runs, over 1% of the later messages waited for up to 18 s, until about the end of the load, and 394 had no outcome 5 s after it. In both runs one member kept its backlog, while the server stayed saturated at the lower load. Why was not traced, and it has no test.
 The 56 reconnects were all in the first second of the load, while the group was starting.
 
 ## Not changed
