@@ -560,5 +560,6 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A lane never returned to its listed member](return-refused-for-ever.md) | `MovePolicyTest.ReturnIsRefusedForLongOnlyByAPrimaryThatIsMuchSlower` |
 | [A batch of 6 s was terminated again and again](slow-batch-never-finishes.md) | `PostgresTermination` |
 | [Lanes moved without a fault](moves-without-a-fault.md) | `MoveAdmissionTest`, `MovePolicyTest` |
+| [A sender stayed silent for 5 s after a long queue](silent-after-a-long-queue.md) | `LaneTest.OverloadOfTheMembersDoesNotWiden` |
 | [Lanes stayed at a hung member](lanes-stay-at-hung-member.md) | `MemberChoiceTest` |
 | [One message hung workers at four members](hung-message-spreads.md) | `MovePolicyTest.MessagesOfATakeoverStayAtItsTwoReceivers` |
