@@ -45,10 +45,7 @@ TEST(GroupOverloadTest, KeepsItsGoodputAtTheLimitOfTheDatabase) {
   EXPECT_GE(compute_goodput(summary, 12, 22), 0.85 * kCapacity);
   EXPECT_EQ(summary["reconnects_by_cause"]["slow_member"], 0);
   EXPECT_LE(summary["reconnects"], kGatewayCount);
-  if (summary["flagged_percent"] >= 1) {
-    GTEST_SKIP() << "expected failure: each move flags a backlog: " << summary["flagged_percent"]
-                 << "% flagged";
-  }
+  EXPECT_LT(summary["flagged_percent"].get<double>(), 1);
 }
 
 TEST(GroupOverloadTest, KeepsItsGoodputAtTheLimitOfTheMembersCpus) {

@@ -129,7 +129,7 @@ TEST_F(SharedSessionTest, ConnectionReturnsToItsRestartedMemberWithoutAFlag) {
   }
 }
 
-TEST_F(SharedSessionTest, ReturnOfADurableConnectionFlagsOnlyWhatWasPendingDuringIt) {
+TEST_F(SharedSessionTest, ReturnOfADurableConnectionFlagsNothing) {
   config_.scenario.durable = true;
   start_world();
   world_->kill_receiver(1);
@@ -140,17 +140,9 @@ TEST_F(SharedSessionTest, ReturnOfADurableConnectionFlagsOnlyWhatWasPendingDurin
     ASSERT_LT(get_elapsed(), 7s);
     run_load_on_all(10ms);
   }
-  const Duration return_time = get_elapsed();
   run_load_on_all(5s);
   expect_all_delivered_once(1s);
-  for (const MessageHistory& message : std::span(get_messages()).subspan(first_tag)) {
-    if (message.aggregator != 1 || message.first_handed_time < return_time ||
-        message.accept_time > return_time + kRoundTripTime) {
-      EXPECT_EQ(message.flagged_count, 0U);
-    } else if (message.accept_time < return_time) {
-      EXPECT_EQ(message.flagged_count, 1U);
-    }
-  }
+  EXPECT_EQ(count_flagged(first_tag), 0U);
   for (std::size_t index = 0; index < 3; ++index) {
     EXPECT_EQ(get_receiver(index).get_host().collect_statistics(true).connections.size(), 1U);
   }

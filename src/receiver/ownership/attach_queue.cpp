@@ -288,6 +288,17 @@ AttachState::Succession AttachQueue::make_succession(const AttachRequest& reques
   return succession;
 }
 
+AttachReply AttachQueue::make_diagnostic_reply(Instant now, const AttachOperation& operation) {
+  AttachReply reply;
+  if (operation.request.move_request && operation.request.has_durable_outbox &&
+      context_.queue.is_store_shared()) {
+    reply.transfer_nonce = std::max(context_.random.draw_value<std::uint32_t>(), 1U);
+    transfer_nonces_.add_nonce(context_.queue.to_boot_time(now), operation.key,
+                               reply.transfer_nonce);
+  }
+  return reply;
+}
+
 void AttachQueue::observe_incarnation(Instant now, std::uint64_t incarnation) {
   if (std::exchange(incarnation_, incarnation).value_or(incarnation) != incarnation) {
     incarnation_time_ = now;
@@ -365,7 +376,7 @@ void AttachQueue::handle_result(Instant now, const AttachOperation& operation,
   if (!result) {
     finish_attach(now, attach, result.error());
   } else if (attach.request.is_diagnostic) {
-    finish_attach(now, attach, AcceptedAttach());
+    finish_attach(now, attach, AcceptedAttach{.reply = make_diagnostic_reply(now, operation)});
   } else if (!result->contest_mark) {
     if (result->has_damaged_stream) {
       context_.events.push_back(
@@ -401,6 +412,8 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       other != nullptr && other->is_active()) {
     other->handle_end(now);
   }
+  const TransferResult transfer_result = transfer_nonces_.consume_nonce(
+      context_.queue.to_boot_time(now), operation.key, request, result);
   const bool may_have_copy = request.has_durable_outbox && context_.queue.is_store_shared();
   ConnectionRecord* record = context_.find_record(operation.key);
   // No check runs during a suspension of the host, which `now` does not count.
@@ -412,7 +425,10 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
       record->handle_end(now);
     }
     record = &context_.replace_record(*attach.sender, operation.key, result.ownership);
-    record->get_source().check_expiry = may_have_copy ? now + kContestTimeout : kNever;
+    // Without a transfer, the sender flags what it has stored until the reply.
+    const Instant check_time =
+        transfer_result == TransferResult::accepted ? attach.arrival_time : now;
+    record->get_source().check_expiry = may_have_copy ? check_time + kContestTimeout : kNever;
     record->get_attach_state().succession = make_succession(request, result);
     // An incarnation with this bit in its lineage began with a recovery, so it continues no other.
     constexpr std::uint64_t kRecoveryBit = std::uint64_t{1} << 63U;
@@ -463,6 +479,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   }
 
   AttachReply reply = make_reply(now, request, *record, result);
+  reply.transfer_result = transfer_result;
   reply.transactional_epoch = operation.is_transactional ? result.ownership.epoch : 0;
   return AcceptedAttach{record, std::move(reply), std::move(*done), std::move(result.outcomes),
                         std::move(result.deferred_sequences)};

@@ -8,6 +8,7 @@
 
 #include "base/storage_health.hpp"
 #include "receiver/ownership/connection_record.hpp"
+#include "receiver/ownership/transfer_nonces.hpp"
 #include "receiver/store_request.hpp"
 
 namespace pullwire {
@@ -73,6 +74,8 @@ class AttachQueue {
   UniqueId draw_token();
   /// Returns what the store's record of the previous owner proves to the sender.
   AttachState::Succession make_succession(const AttachRequest& request, AttachResult& result) const;
+  /// Returns the reply to a diagnostic attach that the store has accepted.
+  AttachReply make_diagnostic_reply(Instant now, const AttachOperation& operation);
   void observe_incarnation(Instant now, std::uint64_t incarnation);
   void handle_result(Instant now, const AttachOperation& operation, Result<AttachResult> result);
   Result<AcceptedAttach> adopt_ownership(Instant now, const Attach& attach,
@@ -80,6 +83,7 @@ class AttachQueue {
 
   ShardContext& context_;
   AttachMap attaches_;
+  TransferNonces transfer_nonces_;
   bool is_request_out_ = false;
   /// The earliest start of a transaction that is not full.
   Instant batch_time_ = Instant::min();

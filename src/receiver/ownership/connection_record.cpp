@@ -65,9 +65,9 @@ ConnectionRecord::ConnectionRecord(ShardContext& context, SenderRecord& sender,
                                    const ConnectionKey& key, const Ownership& ownership)
     : context_(context), sender_(sender), source_{key, ownership, context.shard_index} {}
 
-void ConnectionRecord::detach_sender(Instant now, const Error& error) {
+void ConnectionRecord::detach_sender(Instant now, const Error& error, const DrainNotice& notice) {
   if (connection_ != nullptr) {
-    connection_->get_session().detach_connection(now, connection_->get_id(), error);
+    connection_->get_session().detach_connection(now, connection_->get_id(), error, notice);
   }
 }
 
@@ -668,9 +668,16 @@ bool ConnectionRecord::is_idle() {
          !get_tags().has_reservation();
 }
 
-void ConnectionRecord::set_drain_request(Instant now, bool is_requested) {
+void ConnectionRecord::set_drain_request(Instant now, bool is_requested,
+                                         std::uint32_t transfer_nonce) {
   // A drain that has begun cannot be withdrawn.
-  if (!is_active() || std::exchange(is_drain_requested_, is_requested) == is_requested) {
+  if (!is_active()) {
+    return;
+  }
+  if (std::exchange(transfer_nonce_, transfer_nonce) != transfer_nonce) {
+    transfer_nonce_time_ = now;
+  }
+  if (std::exchange(is_drain_requested_, is_requested) == is_requested) {
     return;
   }
   if (is_requested) {
@@ -697,7 +704,28 @@ void ConnectionRecord::begin_drain() {
   }
 }
 
-void ConnectionRecord::handle_end(Instant now) {
+DrainNotice ConnectionRecord::make_drain_notice() const {
+  // A suspension shortens `check_expiry` by an unknown time.
+  if (transfer_nonce_ == 0 || context_.queue.was_suspended(source_)) {
+    return {};
+  }
+  std::uint64_t flagged_end = source_.flagged_end;
+  for (const auto& [id, stream] : streams_.get_streams()) {
+    flagged_end = std::max(flagged_end, stream.handed_end.load());
+  }
+  // Their streams may have left the table.
+  for (const auto& [id, retry] : dropped_) {
+    flagged_end = std::max(flagged_end, id.sequence + 1);
+  }
+  const Duration validity = source_.check_expiry.load() - transfer_nonce_time_;
+  if (flagged_end == kMaxCounter || validity <= Duration()) {
+    return {};
+  }
+  return {{transfer_nonce_, source_.ownership.epoch + 1, std::min(validity, kMaxTransferValidity)},
+          flagged_end};
+}
+
+void ConnectionRecord::handle_end(Instant now, const DrainNotice& notice) {
   if (std::exchange(state_, State::ended) == State::active) {
     if (connection_ != nullptr && streams_.has_outstanding_messages()) {
       context_.fenced_messages.start_retention(now, source_, connection_->get_attachment());
@@ -706,7 +734,7 @@ void ConnectionRecord::handle_end(Instant now) {
     revoke_messages(now);
     context_.tag_writer.release_reservation(*this);
   } else if (is_drain_requested_) {
-    detach_sender(now, {ErrorCode::closed, kDrainedText});
+    detach_sender(now, {ErrorCode::closed, kDrainedText}, notice);
   }
   check_replaced_sender(now);
 }
@@ -742,6 +770,7 @@ WriteOperation ConnectionRecord::take_write(Instant now) {
   }
   WriteOperation operation = receipts_.take_write(source_, completed_sequence_);
   if (state_ == State::draining) {
+    operation.is_transfer = transfer_nonce_ != 0 && source_.check_expiry.load() != kNever;
     IntervalSet& sequences = operation.drained_sequences.emplace();
     for (const auto& [id, stream] : streams_.get_streams()) {
       for (const Interval& range : stream.outstanding.subtract(stream.decided)) {
@@ -765,7 +794,8 @@ void ConnectionRecord::finish_write(Instant now, const WriteOperation& operation
     report_outcome(now, streams_.get_stream(stream_id), std::move(run));
   }
   if (result.is_fenced || operation.drained_sequences) {
-    handle_end(now);
+    handle_end(now,
+               operation.is_transfer && !result.is_fenced ? make_drain_notice() : DrainNotice());
   }
   for (std::size_t index = 0; result.is_fenced && index < operation.streams.size(); ++index) {
     keep_fenced_write(now, operation.streams[index]);

@@ -66,6 +66,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void set_connection(ReceiverConnection* connection) {
     connection_ = connection;
     is_drain_requested_ = false;
+    transfer_nonce_ = 0;
   }
   void set_completed_sequence(std::uint64_t sequence) { completed_sequence_ = sequence; }
   /// See StreamWrite::synced_sequences.
@@ -73,7 +74,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
     streams_.set_synced_sequences(sequences);
     schedule_write();
   }
-  void detach_sender(Instant now, const Error& error);
+  void detach_sender(Instant now, const Error& error, const DrainNotice& notice = {});
 
   /// Drops the messages that the next connection must pull again. None may be dropped between
   /// `adopt_streams` and `set_connection`, because that connection would take it for received.
@@ -136,7 +137,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void run_timers(Instant now);
 
   /// While it is set nothing is handed over, and the drain begins once nothing is outstanding.
-  void set_drain_request(Instant now, bool is_requested);
+  void set_drain_request(Instant now, bool is_requested, std::uint32_t transfer_nonce);
   /// Ends the ownership with a drain record. Nothing may be queued, or be queued again.
   void begin_drain();
   /// Whether it has neither ended nor begun its drain.
@@ -146,7 +147,7 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   bool is_idle();
   bool has_ended() const { return state_ == State::ended; }
   /// Follows the loss or the end of the ownership.
-  void handle_end(Instant now);
+  void handle_end(Instant now, const DrainNotice& notice = {});
 
   /// Takes an ownership check that began at `start_time` and has found this ownership.
   void handle_check(Instant now, Instant start_time, bool is_contested);
@@ -183,6 +184,8 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   void cancel_queued_deliveries(Instant now);
   void cancel_delivery(Instant now, std::unique_ptr<Delivery> delivery);
   void begin_requested_drain();
+  /// Call it after a write with `WriteOperation::is_transfer` has succeeded.
+  DrainNotice make_drain_notice() const;
   /// Acts on `DeliverySource::successor_time`.
   void check_replaced_sender(Instant now);
   void report_outcome(Instant now, StreamRecord& stream, OutcomeRun run);
@@ -209,6 +212,9 @@ class ConnectionRecord : public std::enable_shared_from_this<ConnectionRecord> {
   State state_ = State::active;
   bool is_held_ = false;
   bool is_drain_requested_ = false;
+  /// Of the attached sender's drain request, and when it first arrived.
+  std::uint32_t transfer_nonce_ = 0;
+  Instant transfer_nonce_time_;
   ReceiverConnection* connection_ = nullptr;
   AttachState attach_state_;
   std::vector<std::shared_ptr<const PeerIdentity>> identities_;

@@ -44,11 +44,12 @@ void ConnectionTable::remove_connection(Instant now, ReceiverConnection& connect
       std::ranges::find(connections_, connection.get_id(), &ReceiverConnection::get_id));
 }
 
-void ConnectionTable::detach_connection(Instant now, ConnectionId id, const Error& error) {
+void ConnectionTable::detach_connection(Instant now, ConnectionId id, const Error& error,
+                                        const DrainNotice& notice) {
   ReceiverConnection* connection = find_connection(id);
   PW_CHECK(connection != nullptr);
   OutcomeLog& log = connection->get_outcome_log();
-  detached_.push_back({{id, error, log.get_end_index()}, std::exchange(log, {})});
+  detached_.push_back({{id, error, log.get_end_index(), notice}, std::exchange(log, {})});
   remove_connection(now, *connection, error);
 }
 

@@ -17,7 +17,8 @@ class ConnectionTable {
 
   ReceiverConnection& add_connection(std::unique_ptr<ReceiverConnection> connection);
   /// Destroys the connection. Its outcomes and a detach frame are repeated until `handle_detach`.
-  void detach_connection(Instant now, ConnectionId id, const Error& error);
+  void detach_connection(Instant now, ConnectionId id, const Error& error,
+                         const DrainNotice& notice = {});
   void handle_detach(Instant now, const DetachFrame& frame);
   /// Returns whether the sender of `status` lacks outcomes or a detach that it has acknowledged.
   /// Requires that the session has had no status with a higher number.

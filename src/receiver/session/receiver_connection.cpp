@@ -138,7 +138,7 @@ Status ReceiverConnection::handle_status(Instant now, const StatusFrame& session
     loss_report_id_.reset();
   }
   check_false_ack(now);
-  record_->set_drain_request(now, status.requests_drain);
+  record_->set_drain_request(now, status.requests_drain, status.transfer_nonce);
   count_sender_entries(now, 0);
   if (outcome_log_.size() > 4 * kMaxPendingMessages) {
     return make_violation("does not acknowledge its outcomes");

@@ -72,8 +72,9 @@ void ReceiverSession::start_clock(Instant now) {
   sender_clock_ = SenderSessionClock(context_.queue.to_boot_time(now));
 }
 
-void ReceiverSession::detach_connection(Instant now, ConnectionId id, const Error& error) {
-  connections_.detach_connection(now, id, error);
+void ReceiverSession::detach_connection(Instant now, ConnectionId id, const Error& error,
+                                        const DrainNotice& notice) {
+  connections_.detach_connection(now, id, error, notice);
   mark_changed();
   schedule_urgent_control(now);
 }

@@ -53,7 +53,8 @@ class ReceiverSession {
   /// Requires `!get_connections().is_full()`.
   ReceiverConnection& add_connection(std::unique_ptr<ReceiverConnection> connection);
   /// Destroys the connection, and tells the sender its remaining outcomes and `error`.
-  void detach_connection(Instant now, ConnectionId id, const Error& error);
+  void detach_connection(Instant now, ConnectionId id, const Error& error,
+                         const DrainNotice& notice = {});
   /// Returns an attach request that frames have completed. Call it after `handle_datagram`.
   std::optional<IncomingAttach> take_attach_request() { return attaches_.take_request(); }
   /// Answers such a request. An accepted one also needs `add_connection`.

@@ -288,6 +288,7 @@ void ReceiverEndpoint::handle_packet(Instant now, const ReceiverPacket& packet) 
     Attachment& attachment = *attachments_[index];
     if (const DetachFrame* detach =
             attachment.connection ? attachment.connection->find_final_detach() : nullptr) {
+      attachment.history->get_transfer().apply_notice(detach->drain_notice);
       const Error error = detach->error;
       end_attachment(now, attachment, error);
     }

@@ -127,6 +127,8 @@ std::optional<Instant> SenderConnection::finish_move_probe(Instant now, MoveProb
                        MovePolicy::get_drain_timeout(get_current_endpoint().get_state(now),
                                                      drain_->is_source_slow);
     state_ = State::draining;
+    history_.get_transfer().begin_transfer(now, probe.attachment->reply->transfer_nonce);
+    attachment_->connection->set_transfer_nonce(probe.attachment->reply->transfer_nonce);
     attachment_->connection->set_mode(AttachedConnection::Mode::draining);
     // `probe` keeps the target's session open until the drain ends.
     stop_move_probe(now, &probe == &move_probe_ ? return_probe_ : move_probe_);

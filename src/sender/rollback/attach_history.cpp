@@ -392,6 +392,7 @@ AttachRequest AttachHistory::make_request(bool is_diagnostic) {
                         .exposed_sequence = std::max(ledger_.get_exposed_sequence(), detached_end_),
                         .acknowledged_loss_id = state_.acknowledged_loss_id};
   request.has_increasing_tags = context_.has_increasing_tags;
+  request.transfer = transfer_.get_request();
   for (const FormerGroup& former : decode_group_record(state_.group_record).former_groups) {
     request.former_groups.push_back({former.group_name, former.last_stored_tag.value_or(0)});
   }
@@ -454,7 +455,14 @@ void AttachHistory::record_owner_kind(const AttachReply& reply) {
 }
 
 void AttachHistory::flag_possible_repeats(Instant now, const AttachReply& reply) {
-  if (state_.owner_token == reply.owner_token) {
+  const bool is_same_owner = state_.owner_token == reply.owner_token;
+  if (const auto flagged_end = transfer_.apply_reply(now, reply.transfer_result, is_same_owner)) {
+    IntervalSet sequences;
+    sequences.insert({0, *flagged_end});
+    ledger_.flag_sequences(sequences);
+    return;
+  }
+  if (is_same_owner) {
     return;
   }
   if (state_.owner_token && reply.drained_sequences) {

@@ -6,6 +6,7 @@
 #include "sender/messages/message_ledger.hpp"
 #include "sender/rollback/listed_streams.hpp"
 #include "sender/rollback/own_streams.hpp"
+#include "sender/rollback/transfer_tracker.hpp"
 #include "wire/attach.hpp"
 
 namespace pullwire {
@@ -37,6 +38,7 @@ class AttachHistory {
   /// The sender cannot tell this from a revert of its memory, after which the discarded run has
   /// transmitted any of its messages. Only that receiver, or its drain, can rule it out.
   void record_detach(Instant last_answer_time);
+  TransferTracker& get_transfer() { return transfer_; }
   /// Flags the messages that were waiting for a receiver which then fell silent.
   void handle_close();
   /// Call it before the ledger gets `runs`, so that no outcome is synced without its verdict.
@@ -222,6 +224,7 @@ class AttachHistory {
   std::uint64_t acked_end_ = 0;
   bool has_unsynced_report_ = false;
   IntervalSet abandoned_sequences_;
+  TransferTracker transfer_;
   /// The latest request that was not a diagnostic.
   AttachRequest request_;
   /// The end of its last confirmed range, if it had no room for further ones.

@@ -249,7 +249,8 @@ ConnectionStatusFrame AttachedConnection::make_status(Instant now, Limiter sessi
           .has_waiting_unordered = queue_.has_waiting_unordered(window_.admitted_sequence),
           .accepted_sequence =
               oldest_age >= kMinAgeForAcceptedSequence ? queue_.get_accepted_sequence() : 0,
-          .backlog = take_backlog_report(now, limiter)};
+          .backlog = take_backlog_report(now, limiter),
+          .transfer_nonce = is_draining() ? transfer_nonce_ : 0};
 }
 
 bool AttachedConnection::write_report(Instant now, ByteWriter& writer) const {

@@ -34,6 +34,8 @@ class AttachedConnection {
   const ConnectionWindowFrame& get_window() const { return window_; }
   std::uint64_t get_outcome_index() const { return received_outcomes_.find_absent(0); }
   void set_mode(Mode mode) { mode_ = mode; }
+  /// See `ConnectionStatusFrame::transfer_nonce`.
+  void set_transfer_nonce(std::uint32_t nonce) { transfer_nonce_ = nonce; }
   bool is_draining() const { return mode_ == Mode::draining; }
   /// From now on it begins no further message, so that a move finds none under way.
   void stop_new_messages();
@@ -165,6 +167,7 @@ class AttachedConnection {
   Mode mode_ = Mode::active;
   /// See `stop_new_messages`.
   std::uint64_t end_sequence_ = kMaxCounter;
+  std::uint32_t transfer_nonce_ = 0;
   bool has_requested_drain_ = false;
   bool acknowledges_loss_ = false;
   bool is_acknowledgement_due_ = false;

@@ -116,6 +116,9 @@ struct WriteOperation {
   std::optional<UniqueId> refuted_contest_mark;
   /// Ends the ownership after the entries are stored. See AttachReply::drained_sequences.
   std::optional<IntervalSet> drained_sequences;
+  /// With `drained_sequences`, raises the epoch by 1 instead of storing them. Another instance then
+  /// still needs a contest, also at a receiver of release 0.3.0.
+  bool is_transfer = false;
 };
 
 struct WriteResult {

@@ -170,7 +170,9 @@ WriteResult apply_write(std::uint64_t incarnation, RowCache* cache, bool is_dura
   if (connection->contest_mark && connection->contest_mark == operation.refuted_contest_mark) {
     rows.front()->change_content<ConnectionRow>().contest_mark.reset();
   }
-  if (operation.drained_sequences) {
+  if (operation.is_transfer) {
+    ++rows.front()->change_content<ConnectionRow>().ownership.epoch;
+  } else if (operation.drained_sequences) {
     rows.front()->change_content<ConnectionRow>().drained_sequences = operation.drained_sequences;
   }
   return result;
