@@ -47,7 +47,7 @@ That takes a first restore to a row without a running owner, or a discarded run 
 | Let the sender time that interval | A revert or a suspension hides time from it. |
 | Add a field to the drained row that demands a contest | Release 0.3.0 takes a longer row for damaged. |
 
-**Gain.** The simulated `overload/database.toml` at 250 messages/s without events flags 0.6% instead of 2.9%. It was not measured on real sockets.
+**Gain.** The simulated `overload/database.toml` at 250 messages/s without events flags 0.6 to 0.7% instead of 2.9%. It was not measured on real sockets.
 
 **Cost.** No further round trip or write. If the target fails during a move, the connection transmits again no earlier than 1.25 s after its drain request. A gateway that restarts during a move waits for a contest.
 

@@ -60,6 +60,21 @@ ConnectionRecord* find_former_record(const ShardContext& context, const Connecti
   return nullptr;
 }
 
+/// Ends the ownerships of other keys that the attach with `result` has ended in the store.
+void end_displaced_ownerships(Instant now, ShardContext& context, const AttachResult& result) {
+  for (const ConnectionKey& key : result.former_keys) {
+    context.reports.replace_reports(now, {key});
+    if (ConnectionRecord* former = context.find_record(key); former && former->is_active()) {
+      former->handle_end(now);
+    }
+  }
+  if (ConnectionRecord* other =
+          result.fenced_key ? context.find_record(*result.fenced_key) : nullptr;
+      other != nullptr && other->is_active()) {
+    other->handle_end(now);
+  }
+}
+
 /// Moves the fields that the reply takes out of `result`.
 AttachReply make_reply(Instant now, const AttachRequest& request, ConnectionRecord& record,
                        AttachResult& result) {
@@ -401,17 +416,7 @@ Result<AcceptedAttach> AttachQueue::adopt_ownership(Instant now, const Attach& a
   const AttachRequest& request = attach.request;
   observe_incarnation(now, result.ownership.incarnation);
   const Error lost_error{ErrorCode::fenced, "the receiver lost the connection during the attach"};
-  for (const ConnectionKey& key : result.former_keys) {
-    context_.reports.replace_reports(now, {key});
-    if (ConnectionRecord* former = context_.find_record(key); former && former->is_active()) {
-      former->handle_end(now);
-    }
-  }
-  if (ConnectionRecord* other =
-          result.fenced_key ? context_.find_record(*result.fenced_key) : nullptr;
-      other != nullptr && other->is_active()) {
-    other->handle_end(now);
-  }
+  end_displaced_ownerships(now, context_, result);
   const TransferResult transfer_result = transfer_nonces_.consume_nonce(
       context_.queue.to_boot_time(now), operation.key, request, result);
   const bool may_have_copy = request.has_durable_outbox && context_.queue.is_store_shared();
