@@ -563,3 +563,4 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [A sender stayed silent for 5 s after a long queue](silent-after-a-long-queue.md) | `LaneTest.OverloadOfTheMembersDoesNotWiden` |
 | [Lanes stayed at a hung member](lanes-stay-at-hung-member.md) | `MemberChoiceTest` |
 | [One message hung workers at four members](hung-message-spreads.md) | `MovePolicyTest.MessagesOfATakeoverStayAtItsTwoReceivers` |
+| [A completed drain flagged a durable outbox's backlog](drain-flags-backlog.md) | `OwnershipTransferTest` |

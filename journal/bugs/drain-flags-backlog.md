@@ -7,11 +7,11 @@
 **Cause.** A copy of the outbox attaches to a drained row at once, and a restore can then bring the drain record back. So [that record does not count](restored-store-hides-a-copy.md) in a shared store.
 Without it, `AttachHistory::flag_possible_repeats` flags everything that was accepted before the detach or stored before the reply.
 
-**Fix.** A voluntary move is an [ownership transfer](../../docs/contributors/failover.md#ownership-transfers). The row never stops demanding a contest, and the proof rests on the memory and the clocks of the two receivers.
+**Fix.** A voluntary move is an [ownership transfer](../../docs/contributors/rollback.md#ownership-transfers). The row never stops demanding a contest, and the proof rests on the memory and the clocks of the two receivers.
 
 ## The proof
 
-Source A has admitted no other instance without a contest of 1.25 s, so its checks exclude a copy until its `check_expiry`, except for the messages below its `flagged_end`. That is [the premise of every unflagged hand-over](reconnect-flags-backlog.md) from a shared store.
+Another instance takes the connection from source A only after a contest of 1.25 s, so A's checks exclude a copy until its `check_expiry`, except for the messages below its `flagged_end`. That is [the premise of every unflagged hand-over](reconnect-flags-backlog.md) from a shared store.
 Target B draws the nonce at time `a`, and A first receives it at `r`, which is later. The validity is at most `check_expiry - r`. B accepts the nonce only if its attach has committed before `a` plus the validity, and so before A's `check_expiry`.
 Each receiver measures an interval on its own clock. B's own checks count from the arrival of the attach, so no time is uncovered.
 
@@ -47,7 +47,7 @@ That takes a first restore to a row without a running owner, or a discarded run 
 | Let the sender time that interval | A revert or a suspension hides time from it. |
 | Add a field to the drained row that demands a contest | Release 0.3.0 takes a longer row for damaged. |
 
-**Gain.** The simulated `overload/database.toml` at 250 messages/s without events flags 0.6 to 0.7% instead of 2.9%. It was not measured on real sockets.
+**Gain.** The simulated `overload/database.toml` at 250 messages/s without events flags 0.6% instead of 2.9%. It was not measured on real sockets.
 
 **Cost.** No further round trip or write. If the target fails during a move, the connection transmits again no earlier than 1.25 s after its drain request. A gateway that restarts during a move waits for a contest.
 

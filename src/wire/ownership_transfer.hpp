@@ -1,5 +1,5 @@
 // What the two receivers of a voluntary move prove to a durable outbox. See
-// docs/contributors/failover.md.
+// docs/contributors/rollback.md.
 #pragma once
 
 #include <cstdint>
