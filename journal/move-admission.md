@@ -30,6 +30,8 @@ A degraded link costs about 190 ms more than before. The likely cause is that th
 4. **Comparing a hung member's wait with the target's.** The first lanes overloaded the targets, whose waits then grew as fast as the hang, so 6 of 12 lanes stayed. The comparison is now between the times without any outcome.
 5. **Expecting that a drain flags nothing.** A shared store's drain record does not count for a durable outbox: a copy of the outbox may have attached since, and a restore may have removed every trace of that.
    Waiting for the messages under way saves their second transfer, but the lane's backlog is still flagged.
+6. **Refusing placement by the peak wait alone.** An independent tester (a model) drained an overloaded member and added it again. It was idle, but held its former peak, and got no lane for 15 to 24 s.
+   An idle member now admits placement (`FormerPeakOfAnIdleReceiverDoesNotPreventPlacement`).
 
 ## Fewer moves without a fault
 

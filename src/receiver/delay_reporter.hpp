@@ -26,6 +26,11 @@ class DelayReporter {
   Duration get_lasting_wait() const { return report_.lasting_wait; }
   /// Returns the recent maximum of the time in which messages have waited without any outcome.
   Duration get_peak_stall_time() const { return peak_stall_time_; }
+  /// Returns whether no message waits, and none has had an outcome for kLastingWaitPeriod.
+  bool is_idle(Instant now) const {
+    return (peaks_.empty() || peaks_.back().wait == Duration()) &&
+           outcome_time_ <= now - kLastingWaitPeriod;
+  }
   /// `store_time` is how long a request to the store takes.
   DelayReport make_report(Instant now, double link_rate, Duration store_time) const;
 

@@ -13,6 +13,7 @@ ReceiverLoad ShardContext::get_load(Instant now) const {
   return {.delays = delay_reporter.make_report(now, budget_state.link_rate,
                                                store_availability.get_check_time()),
           .peak_stall_time = delay_reporter.get_peak_stall_time(),
+          .is_idle = delay_reporter.is_idle(now),
           .store_time = store_availability.get_check_time(),
           .link_rate = budget_state.available_link_rate,
           .delivery_rate = budget_state.delivery_rate,

@@ -122,6 +122,15 @@ TEST_F(MoveAdmissionTest, QueueAtTheDatabaseSpacesOutMoves) {
   EXPECT_GE(count_admitted(placement), 128);
 }
 
+TEST_F(MoveAdmissionTest, FormerPeakOfAnIdleReceiverDoesNotPreventPlacement) {
+  load_.delays.peak_wait = 6s;
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+  load_.is_idle = true;
+  EXPECT_TRUE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+  load_.store_time = 6s;
+  EXPECT_FALSE(is_admitted(MoveRequest{.kind = MoveKind::placement}));
+}
+
 TEST_F(MoveAdmissionTest, QueueThatStandsFromTheStartIsNoBaseWait) {
   admission_ = {};
   load_.store_time = 500ms;

@@ -64,7 +64,9 @@ bool MoveAdmission::is_too_busy(const MoveRequest& request, const ReceiverLoad& 
     return is_store_busy && request.max_wait < kMinWaitAtBusyStore;
   }
   if (request.kind == MoveKind::placement) {
-    return is_store_busy || load.delays.peak_wait > 2 * base_wait_ + kMaxPlacementQueueTime;
+    // A receiver without messages, as after a drain, holds its former peak for up to 30 s.
+    const Duration wait = load.is_idle ? load.store_time : load.delays.peak_wait;
+    return is_store_busy || wait > 2 * base_wait_ + kMaxPlacementQueueTime;
   }
   return is_store_busy || load.socket_wait > kMaxQueueTime ||
          (is_rebalancing && !has_spare_capacity(request, load));

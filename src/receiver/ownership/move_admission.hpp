@@ -12,6 +12,8 @@ struct ReceiverLoad {
   DelayReport delays;
   /// See DelayReporter::get_peak_stall_time.
   Duration peak_stall_time{};
+  /// See DelayReporter::is_idle.
+  bool is_idle = false;
   /// How long a request to the shared store takes, or 0 if that is not known.
   Duration store_time{};
   /// The present link estimate and what arrives, in bytes per second, over all shards.
