@@ -149,16 +149,14 @@ Instant SenderConnection::check_move(Instant now) {
     move_probe_.attachment.reset();
     target.postpone_moves(now + kMaxMoveRetryDelay);
   } else if (move_policy_.has_recovered(now, get_pending_messages(now),
-                                        get_current_endpoint().get_state(now))) {
+                                        get_current_endpoint().get_state(now)) ||
+             (!move_probe_.attachment->reply &&
+              !MovePolicy::is_possible_target(now, move_probe_.request, target.get_state(now)))) {
     stop_move_probe(now, move_probe_);
-  } else if (move_probe_.attachment->reply) {
-    if (const std::optional<Instant> retry_time = finish_move_probe(now, move_probe_)) {
-      target.postpone_moves(*retry_time);
-    }
-  } else if (MovePolicy::is_possible_target(now, move_probe_.request, target.get_state(now))) {
+  } else if (!move_probe_.attachment->reply) {
     return kNever;
-  } else {
-    stop_move_probe(now, move_probe_);
+  } else if (const std::optional<Instant> retry_time = finish_move_probe(now, move_probe_)) {
+    target.postpone_moves(*retry_time);
   }
   return now;
 }
