@@ -203,7 +203,8 @@ TEST_F(PostgresPool, CommitsThatTimeOutWithoutTheirReplicaLeaveNoSessionsBehind)
     EXPECT_THAT(TestConnection(fmt::format("gateway-{}", index)).try_attach(*store_),
                 fails_with(ErrorCode::storage, "timeout"));
   }
-  EXPECT_LE(std::stoi(backend_.query_value(kCountSessions)), 2);
+  // A closed session exits a moment later. One whose commit waits for the replica never does.
+  wait_until([&] { return std::stoi(backend_.query_value(kCountSessions)) <= 2; });
 }
 
 using PostgresConsumerPool = ConsumerTest<PostgresBackend>;
