@@ -136,7 +136,8 @@ void MovePolicy::record_wait(Instant now, const PendingMessages& messages,
 bool MovePolicy::is_wait_falling(Instant now, const PendingMessages& messages,
                                  const ReceiverState& source) const {
   return peak_time_ >= now - kMinPeakHoldTime &&
-         std::max(messages.wait, source.delays.lasting_wait) < peak_wait_ - peak_wait_ / kFallingWaitDivisor;
+         std::max(messages.wait, source.delays.lasting_wait) <
+             peak_wait_ - peak_wait_ / kFallingWaitDivisor;
 }
 
 bool MovePolicy::has_recovered(Instant now, const PendingMessages& messages,
