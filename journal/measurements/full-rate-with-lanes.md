@@ -72,4 +72,4 @@ accepted connections again after 3.8 s, and the median message of the outage's f
 | 160,000 | 160,000 | 100% | 1.5% | 48; 647 |
 
 The members had spare CPU, and the only violations were messages without an outcome at the end. A build without moves for slowness confirmed 239,000 to 318,000 in three runs, so those moves are the cause.
-That build is no fix, because a degraded member would keep its load. The runs have not been repeated since, and the rule for those moves is unchanged.
+That build is no fix, because a degraded member would keep its load. [Admitted moves](full-rate-with-admitted-moves.md) replaced that rule.
