@@ -564,4 +564,4 @@ the fix and its test. The areas are model-labelled. [known-issues.md](../../docs
 | [Lanes stayed at a hung member](lanes-stay-at-hung-member.md) | `MemberChoiceTest` |
 | [One message hung workers at four members](hung-message-spreads.md) | `MovePolicyTest.MessagesOfATakeoverStayAtItsTwoReceivers` |
 | [A completed drain flagged a durable outbox's backlog](drain-flags-backlog.md) | `OwnershipTransferTest` |
-- [A test counted sessions that were closing](pool-test-counts-closing-sessions.md)
+| [A test counted sessions that were closing](pool-test-counts-closing-sessions.md) | `PostgresPool.CommitsThatTimeOutWithoutTheirReplicaLeaveNoSessionsBehind` |
